@@ -32,9 +32,12 @@ bool IsPutAdmitted(const ResourceRequest& request, const ResourceState& state) {
 // drains, and the first copy of a version precedes the further ones of others.
 uint64_t GetRepairReserve(const ResourceRequest& request, const ResourceState& state) {
   if (request.purpose == CopyPurpose::kRegeneration) return state.peer_used / 32;
-  return std::max({state.peer_used / (request.purpose == CopyPurpose::kConversion ? 8 : 16),
-                   std::min(request.granularity, state.peer_used / 8),
-                   std::min(request.extra_reserve, state.peer_used / 5)});
+  if (request.purpose == CopyPurpose::kConversion) return state.peer_used / 8;
+  // A stream that is alone on the node has left more, which the others may have taken.
+  const uint64_t stream_reserve =
+      std::max(state.stream_used / 8, std::min(request.extra_reserve, state.stream_used / 5));
+  return std::max({state.peer_used / 16, std::min(request.granularity, state.peer_used / 8),
+                   SubtractSaturating(stream_reserve, state.used - state.stream_used)});
 }
 
 }  // namespace

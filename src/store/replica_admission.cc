@@ -112,8 +112,9 @@ std::string ReplicaAdmission::CheckCopyCount(std::string_view stream,
   }
   state.excess = copy_excess_.UpdateExcess(state.limit, state.used,
                                            table_.non_put_total().copy_count, full_reserve);
-  const auto get_count = [](std::string_view /*name*/, const StreamHolding& holding) {
-    return holding.copy_count;
+  // A much larger stream has left its reserve to this one, which may need all of it.
+  const auto get_count = [&](std::string_view /*name*/, const StreamHolding& holding) {
+    return holding.copy_count <= 2 * state.stream_used ? holding.copy_count : 0;
   };
   if (IsAdmittedAmongStreams(request, state, get_count)) return "";
   return fmt::format(

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import uuid
 from pathlib import Path
 
@@ -35,6 +36,14 @@ def freeze_filesystem(mount_point):
         yield
     finally:
         run_program("fsfreeze", "--unfreeze", mount_point)
+
+
+def shrink_filesystems(cluster, byte_count):
+    """Let another program take `byte_count` bytes of each node's filesystem, or nearly all."""
+    for node in cluster.nodes:
+        with (node.data_directory / "other").open("wb") as file:
+            free_bytes = shutil.disk_usage(file.name).free
+            os.posix_fallocate(file.fileno(), 0, min(byte_count, free_bytes - 2**21))
 
 
 def exhaust_inodes(directory):

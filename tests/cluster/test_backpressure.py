@@ -20,7 +20,9 @@ def test_full_space_refuses_puts_and_keeps_every_version(start_cluster, size):
 
     assert 'stream "snapshot" holds' in str(error)
     assert f'group "analysis" has not acknowledged {len(infos)}' in str(error)
-    assert 2 * size * len(infos) > 0.7 * 4 * 48 * MIB
+    usable_bytes = cluster.get_status()["usable_capacity_bytes"]
+    assert usable_bytes == pytest.approx(5 / 6 * 2 / 3 * 4 * 32 * MIB / 2, rel=0.001)
+    assert 0.7 * usable_bytes < size * len(infos) <= usable_bytes + 2 * size
     for node in cluster.get_status()["nodes"]:
         assert node["disk_used_bytes"] <= 32 * MIB
 

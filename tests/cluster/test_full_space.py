@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 import rostrum
-from mounts import exhaust_inodes, start_on_ext4
+from mounts import exhaust_inodes, shrink_filesystems, start_on_ext4
 from payloads import KIB, MIB, check_payload, put_payload, put_until_backpressure
 from versions import wait_for_problem
 
@@ -47,7 +47,7 @@ def test_durable_output_drains_a_full_space(start_cluster, size, input_durabilit
 
 
 def test_space_at_its_copy_limit_drains(start_cluster):
-    cluster = start_cluster(3, max_copies=200)
+    cluster = start_cluster(3, max_copies=320)
     client, infos = fill_space(cluster, 10)
     problems = cluster.get_status()["problems"]
     assert len(infos) > 200
@@ -121,14 +121,14 @@ def test_spill_leaves_the_log_reserve_after_another_program_takes_disk_space(cre
 @pytest.mark.parametrize("ram", ["128MiB", "40MiB"])
 def test_flush_saves_every_version_on_disks_too_small_for_every_replica(create_cluster, ram):
     cluster = create_cluster(3, ram=ram)
-    # Each filesystem has space for 27 of the 120 replicas.
-    with start_on_ext4(cluster, "32M", "-O", "^has_journal", "-N", "256"):
+    with start_on_ext4(cluster, "128M", "-O", "^has_journal", "-N", "256"):
         client = cluster.connect("n0")
         producers = [node.connect() for node in cluster.nodes]
         infos = [
             put_payload(producers[step % 4 % 3], f"data/{step}", step, MIB) for step in range(60)
         ]
-        problems = cluster.get_status()["problems"]
+        shrink_filesystems(cluster, 90 * MIB)  # Each then has space for 27 of the 120 replicas.
+        wait_for_problem(cluster, "cannot flush all its replicas")
         for node in cluster.nodes:
             node.process.terminate()
         assert all(node.wait_for_exit() > 0 for node in cluster.nodes)
@@ -138,4 +138,3 @@ def test_flush_saves_every_version_on_disks_too_small_for_every_replica(create_c
         cluster.wait_until_ready()
         for info in infos:
             check_payload(client, info)
-        assert any("cannot flush all its replicas" in problem for problem in problems)

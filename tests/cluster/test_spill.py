@@ -30,7 +30,7 @@ def test_prompt_consumer_causes_no_disk_write(start_cluster):
 
 
 def test_stalled_subscriber_does_not_grow_the_producers_node(start_cluster):
-    cluster = start_cluster(4, ram="16MiB")
+    cluster = start_cluster(4, ram="16MiB", disk="512MB")
     producer = cluster.connect("n0")
     producer.create_stream("snapshot", until_consumed=["analysis"])
     with cluster.connect("n1").subscribe(["snapshot/*"], group="analysis") as subscription:
@@ -62,10 +62,11 @@ def test_sixteen_times_the_ram_in_mixed_sizes_while_reading_the_oldest(start_clu
         check_payload(producer, info)
 
 
-def test_replicas_overflow_from_a_node_without_disk_space(create_cluster):
+def test_replicas_overflow_from_a_node_that_cannot_spill(create_cluster, fault_library):
     cluster = create_cluster(4, ram="32MiB")
-    cluster.nodes[0].options["disk"] = "1"
+    cluster.nodes[0].preload_fault_library(fault_library)
     client = cluster.start().connect("n0")
+    cluster.nodes[0].fault_file.write_text("write error")
     infos = [put_payload(client, "snapshot/0", step, MIB) for step in range(24)]
     assert all(cluster.nodes[0] in cluster.get_holders(info) for info in infos)
 

@@ -12,13 +12,12 @@ from payloads import MIB, check_payload, put_payload, put_until_backpressure
 from restarts import resume_space
 
 
-@pytest.mark.xfail(reason="two nodes cannot hold the replicas of three", strict=False)
 def test_full_space_is_protected_again_after_a_failure(start_cluster):
     cluster = start_cluster(3, ram="16MiB", disk="16MiB", failure_timeout="2s")
     put_until_backpressure(cluster.connect("n0"), "data/0", MIB, timeout=3)
     cluster.nodes[2].kill()
     cluster.nodes[2].wait_for_state("dead")
-    cluster.wait_for_status(lambda status: status["versions"]["under_protected"] == 0, timeout=5)
+    cluster.wait_for_status(lambda status: status["versions"]["under_protected"] == 0)
 
 
 @pytest.mark.xfail(reason="SIGKILL discards what is only in RAM", strict=False)
@@ -75,7 +74,6 @@ def test_repair_leaves_capacity_for_a_first_output(start_cluster):
     put_payload(client, "model", 0, 9 * MIB // 2, timeout=3)
 
 
-@pytest.mark.xfail(reason="objects beyond the RAM cannot leave the disk", strict=False)
 def test_durable_output_fits_beside_inputs_beyond_the_ram(start_cluster):
     cluster = start_cluster(3, ram="16MiB", disk="35MiB")
     client = cluster.connect()

@@ -4,7 +4,7 @@ from payloads import MIB, put_payload
 
 
 def test_durable_put_commits_after_a_failed_down(create_cluster, fault_library):
-    cluster = create_cluster(3, ram="64MiB", disk="32MiB")
+    cluster = create_cluster(3, ram="96MiB", disk="32MiB")
     faulty_node = cluster.nodes[2]
     faulty_node.preload_fault_library(fault_library)
     cluster.start()

@@ -12,7 +12,7 @@ def put_versions(cluster, steps):
 
 
 def test_flush_saves_every_version_after_a_resume(create_cluster):
-    cluster = create_cluster(3, ram="64MiB")
+    cluster = create_cluster(3, ram="96MiB")
     with start_on_ext4(cluster, "28M", "-O", "^has_journal", "-N", "256"):
         infos = put_versions(cluster, range(33))
         stop_space(cluster)

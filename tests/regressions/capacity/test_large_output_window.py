@@ -5,7 +5,7 @@ import pytest
 import rostrum
 
 LIMITS = {
-    "bytes": ({"ram": "16MB", "disk": "16MB"}, 100_000, 500),
+    "bytes": ({"ram": "16MB", "disk": "48MB"}, 100_000, 500),
     "shard_memory": ({"shard_memory": "128KiB", "shards": 1}, 100, 480),
 }
 

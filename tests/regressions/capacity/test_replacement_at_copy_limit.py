@@ -32,7 +32,6 @@ def test_drain_to_an_equal_node_beside_a_later_retaining_stream(start_cluster):
     cluster.run_cli("drain", "n2", "--timeout=8s")
 
 
-@pytest.mark.xfail(reason="only an empty node replaces a draining one", strict=False)
 def test_drain_to_an_equal_node_that_has_taken_a_put(start_cluster):
     cluster = fill_copies_and_create_retaining_stream(start_cluster)
     cluster.add_node().connect().put("output/0", b"x")

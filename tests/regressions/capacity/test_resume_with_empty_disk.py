@@ -20,7 +20,7 @@ def resume_with_an_empty_disk(start_cluster):
     producers = [cluster.nodes[index % 3].connect() for index in range(PRODUCER_COUNT)]
     producers[0].create_stream("input", until_consumed=["analysis"])
     for producer in producers[:3]:
-        for _ in range(15):
+        for _ in range(6):
             producer.put("input/0", bytes(SIZE))
     put_until_backpressure(producers[0], "input/0", SIZE)
     stop_space(cluster)

@@ -33,7 +33,6 @@ def test_next_stage_can_put(create_cluster):
         consumer.ack(info.name, info.version, group="analysis")
 
 
-@pytest.mark.xfail(reason="restarted nodes replace one that stays down for long", strict=False)
 def test_next_stage_can_put_while_the_last_node_stays_down(start_cluster):
     cluster = start_cluster(3, ram="16MiB", disk="16MiB", failure_timeout="1s")
     clients = [node.connect() for node in cluster.nodes]

@@ -37,7 +37,7 @@ def release_ranks(cluster, barrier):
 
 
 def test_simultaneous_outputs_commit_in_a_full_space(start_cluster):
-    cluster = start_cluster(NODE_COUNT, ram="32MiB", disk="32MiB")
+    cluster = start_cluster(NODE_COUNT, ram="32MiB", disk="96MiB")
     with rostrum.connect(cluster.space, node="n0") as producer:
         producer.create_stream("input", until_consumed=["analysis"])
         put_until_backpressure(producer, "input/0", MIB)

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import re
 
 import pytest
 
@@ -80,12 +81,11 @@ def test_replicas_move_to_the_only_node_with_free_copies(disk_directory):
         space.run("checkpoint", checkpoint)
         space.run("down", "--discard")
 
-        space.run(*up_command, "--max-copies=200", "--restore", checkpoint, "--timeout=30s")
+        space.run(*up_command, "--max-copies=320", "--restore", checkpoint, "--timeout=30s")
         with rostrum.connect(space.path) as client:
             assert [client.get("samples", step=step).data for step in range(275)] == samples
 
 
-@pytest.mark.xfail(reason="the small durable objects leave no tier 6 MB", strict=False)
 def test_large_volatile_objects_fit_beside_small_durable_ones(disk_directory):
     checkpoint = disk_directory / "checkpoint"
     with open_local_space(disk_directory / "job") as space:
@@ -105,3 +105,26 @@ def test_large_volatile_objects_fit_beside_small_durable_ones(disk_directory):
         space.run("checkpoint", checkpoint)
         space.run("down", "--discard")
         space.run(*up_command, "--restore", checkpoint, "--timeout=4s")
+
+
+@pytest.mark.parametrize("durability", ["memory", "disk"])
+def test_checkpoint_that_does_not_fit_names_the_disk_that_it_needs(disk_directory, durability):
+    checkpoint = disk_directory / "checkpoint"
+    with open_local_space(disk_directory / "job") as space:
+        up_command = ["up", "--nodes=3", "--ram=32MB", "--data-dir", space.data_directory]
+        space.run(*up_command, "--disk=128MB")
+        with rostrum.connect(space.path) as client:
+            client.create_stream("field", durability=durability)
+            for step in range(40):
+                client.put("field/0", os.urandom(1_000_000), step=step)
+        listing = space.run("ls").stdout
+        space.run("checkpoint", checkpoint)
+        space.run("down", "--discard")
+
+        result = space.run(*up_command, "--disk=16MB", "--restore", checkpoint, check=False)
+        assert result.returncode != 0
+        assert "field/0" not in space.run("ls").stdout
+        disk_option = re.search(r"it needs (--disk=\d+MB)", result.stderr)[1]
+        space.run("down", "--discard")
+        space.run(*up_command, disk_option, "--restore", checkpoint)
+        assert space.run("ls").stdout == listing

@@ -1,4 +1,4 @@
-"""Versions that rely on lineage, in a space that is too small for their replicas."""
+"""Versions that rely on lineage, in a space that refuses puts."""
 
 import collections
 import concurrent.futures
@@ -24,9 +24,9 @@ def put_output(client, name, inputs, index, size=MIB, recipe="expand", **options
     return client.put(name, expand_input(inputs, parameters), lineage=lineage, **options)
 
 
-def start_space(start_cluster, tier_size):
+def start_space(start_cluster, ram_mib=16, disk_mib=48):
     """Return a cluster, a client with a trusted worker on each node, and a retained input."""
-    cluster = start_cluster(3, rack_count=3, ram=tier_size, disk=tier_size)
+    cluster = start_cluster(3, rack_count=3, ram=f"{ram_mib}MiB", disk=f"{disk_mib}MiB")
     clients = [node.connect() for node in cluster.nodes]
     for client in clients:
         client.register_recipe("expand", expand_input)
@@ -71,16 +71,16 @@ def kill_last_node(cluster):
         counts.append(status["recipes"].get("expand", {}).get("regenerations", 0))
         return counts.count(counts[-1]) == counts.maxlen
 
-    cluster.wait_for_status(lambda status: status["versions"]["under_protected"] > 0, timeout=60)
+    cluster.nodes[2].wait_for_state("dead")
     cluster.wait_for_status(is_settled, timeout=60)
 
 
 @pytest.mark.parametrize("depth", [1, 3])
-def test_versions_stay_readable_if_the_live_nodes_cannot_hold_them_all(start_cluster, depth):
+def test_versions_stay_readable_after_a_failure(start_cluster, depth):
     def read_version(info):
         assert clients[0].get(info.name, info.version, timeout=150).checksum == info.checksum
 
-    cluster, clients, source = start_space(start_cluster, "16MiB")
+    cluster, clients, source = start_space(start_cluster)
     steps = fill_space(clients, source, [f"stage{index}" for index in range(depth)], MIB)
     kill_last_node(cluster)
     with concurrent.futures.ThreadPoolExecutor(len(steps)) as executor:
@@ -89,7 +89,7 @@ def test_versions_stay_readable_if_the_live_nodes_cannot_hold_them_all(start_clu
 
 
 def test_polling_stat_keeps_no_version_from_being_read(start_cluster):
-    cluster, clients, source = start_space(start_cluster, "16MiB")
+    cluster, clients, source = start_space(start_cluster)
     infos = [step[-1] for step in fill_space(clients, source, ["output"], MIB)]
     kill_last_node(cluster)
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
@@ -102,7 +102,7 @@ def test_polling_stat_keeps_no_version_from_being_read(start_cluster):
 
 def fill_space_with_two_recipes(start_cluster, other_function):
     """Return a cluster, a client, and the infos of each name "RECIPE/RANK"."""
-    cluster, clients, source = start_space(start_cluster, "16MiB")
+    cluster, clients, source = start_space(start_cluster)
     for client in clients:
         client.register_recipe("other", other_function)
     infos = collections.defaultdict(list)
@@ -120,7 +120,7 @@ def check_readable(client, infos, **options):
         assert client.get(info.name, info.version, **options).checksum == info.checksum
 
 
-def test_reads_evict_no_output_of_another_recipe(start_cluster):
+def test_regenerated_outputs_of_two_recipes_keep_their_copies(start_cluster):
     def list_stored_versions(infos):
         return {info.version for info in infos if client.stat(info.name, info.version).replicas}
 
@@ -133,7 +133,7 @@ def test_reads_evict_no_output_of_another_recipe(start_cluster):
     assert list_stored_versions(infos["other/2"]) >= stored_versions
 
 
-def test_second_recipe_regenerates_after_the_first_has_taken_the_reserve(start_cluster):
+def test_second_recipe_regenerates_after_the_first(start_cluster):
     is_failing = False
 
     def expand_unless_failing(inputs, parameters):
@@ -150,7 +150,7 @@ def test_second_recipe_regenerates_after_the_first_has_taken_the_reserve(start_c
 
 def test_consumer_drains_a_chain_after_a_failure(start_cluster):
     streams = ["first", "second"]
-    cluster, clients, source = start_space(start_cluster, "16MiB")
+    cluster, clients, source = start_space(start_cluster)
     for stream in streams:
         clients[0].create_stream(stream, until_consumed=["training"])
     steps = fill_space(clients, source, streams, MIB // 2)
@@ -168,16 +168,17 @@ def test_consumer_drains_a_chain_after_a_failure(start_cluster):
 
 def delete_shared_inputs(start_cluster, drains_spare_nodes=False):
     """With `drains_spare_nodes`, the outputs' second replicas fit only without the inputs."""
-    cluster, clients, _ = start_space(start_cluster, "32MiB")
+    cluster, clients, _ = start_space(start_cluster, 32, 32 if drains_spare_nodes else 96)
+    spare_nodes = [cluster.add_node(disk="256MiB") for _ in range(3 * drains_spare_nodes)]
+    producers = [node.connect() for node in spare_nodes] or clients
     names = [f"snapshot/{index}" for index in range(45)]
-    for name, client in zip(names, itertools.cycle(clients)):
+    for name, client in zip(names, itertools.cycle(producers)):
         client.put(name, bytes(MIB))
-    inputs = [clients[0].get(name, copy=True) for name in names]
-    spare_nodes = [cluster.add_node(disk="256MiB") for _ in range(2 * drains_spare_nodes)]
+    inputs = [[client.get(name, copy=True) for name in names] for client in producers][0]
     infos = []
     with contextlib.suppress(rostrum.BackpressureError):
         while not drains_spare_nodes or len(infos) < 54:
-            info = put_output(clients[len(infos) % 3], "output", inputs, len(infos), timeout=5)
+            info = put_output(producers[len(infos) % 3], "output", inputs, len(infos), timeout=5)
             if info.protection == "lineage":
                 infos.append(info)
             else:  # A slow shard makes a put take replicas.
@@ -200,7 +201,7 @@ def test_pinned_inputs_are_reported_and_freed_as_outputs_retire(start_cluster):
     for info in infos[:-15]:
         client.retire(info.name, info.version)
     cluster.wait_for_status(is_replicated, timeout=60)
-    client.put("output", bytes(16 * MIB))
+    client.put("output", bytes(4 * MIB))
 
 
 def test_outputs_take_replicas_when_their_shared_inputs_are_deleted(start_cluster):
@@ -209,7 +210,7 @@ def test_outputs_take_replicas_when_their_shared_inputs_are_deleted(start_cluste
 
 
 def test_outputs_take_replicas_when_their_workers_close(start_cluster):
-    cluster, clients, source = start_space(start_cluster, "16MiB")
+    cluster, clients, source = start_space(start_cluster)
     fill_space(clients, source, ["output"], MIB)
     for client in clients:
         client.close(timeout=1)

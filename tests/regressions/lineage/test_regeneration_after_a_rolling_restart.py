@@ -26,23 +26,12 @@ def put_output(client, name, index, size=MIB, seconds=0):
     return client.put(name, compute_output(parameters), lineage=lineage)
 
 
-@contextlib.contextmanager
-def expect_shortage(is_expected):
-    try:
-        yield
-    except (AssertionError, rostrum.Error):
-        if is_expected:
-            pytest.xfail("repairs can take the capacity of a lost version")
-        raise
-
-
-# The space takes up to 26 plain versions. With 23, two nodes fit their replicas and every output.
 @pytest.mark.parametrize(
     ("max_plain_count", "is_removed"), [(23, False), (23, True), (1000, False)]
 )
 def test_outputs_are_readable_after_one_failure(start_cluster, max_plain_count, is_removed):
     cluster = start_cluster(
-        3, rack_count=3, ram="16MiB", disk="32MiB", failure_timeout="1s", worker_timeout="3s"
+        3, rack_count=3, ram="16MiB", disk="80MiB", failure_timeout="1s", worker_timeout="3s"
     )
     clients = [node.connect() for node in cluster.nodes]
     for client in clients:
@@ -63,23 +52,18 @@ def test_outputs_are_readable_after_one_failure(start_cluster, max_plain_count, 
         cluster.wait_for_status(lambda status: status["survivable_failures"] == 1)
     time.sleep(2)
     client = cluster.connect("n1")
-    with expect_shortage(max_plain_count > 23):
-        with contextlib.suppress(rostrum.BackpressureError):
-            for _ in range(max_plain_count):
-                client.put("output/plain", bytes(MIB), timeout=2)
-        cluster.wait_for_status(lambda status: status["survivable_failures"] == 1)
-
-        cluster.nodes[0].kill()
-        cluster.nodes[0].wait_for_state("dead")
-        if is_removed:
-            cluster.run_cli("node-remove", "n0")
-        client = cluster.connect("n1")
-        cluster.wait_until(
-            lambda: all(client.stat(info.name, info.version).replicas for info in infos)
-        )
+    with contextlib.suppress(rostrum.BackpressureError):
+        for _ in range(max_plain_count):
+            client.put("output/plain", bytes(MIB), timeout=2)
+    cluster.wait_for_status(lambda status: status["survivable_failures"] == 1)
+    cluster.nodes[0].kill()
+    cluster.nodes[0].wait_for_state("dead")
+    if is_removed:
+        cluster.run_cli("node-remove", "n0")
+    client = cluster.connect("n1")
+    cluster.wait_until(lambda: all(client.stat(info.name, info.version).replicas for info in infos))
     for worker in clients:
         worker.close(timeout=0.2)
     for index, info in enumerate(infos):
-        with expect_shortage(max_plain_count > 23):
-            data = client.get(info.name, info.version, copy=True).data
+        data = client.get(info.name, info.version, copy=True).data
         assert data == compute_output({"index": index, "size": MIB})

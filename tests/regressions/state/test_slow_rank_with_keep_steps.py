@@ -13,7 +13,7 @@ MIB = 1 << 20
 
 def start_run(start_cluster, name_count, **stream_options):
     """Return a client of each node, and the id of a run of the stream "sim"."""
-    clients = [node.connect() for node in start_cluster(3, ram="32MiB", disk="32MiB").nodes]
+    clients = [node.connect() for node in start_cluster(3, ram="32MiB", disk="96MiB").nodes]
     clients[0].create_stream("sim", **stream_options)
     return clients, clients[0].begin_run("sim", name_count=name_count).id
 

@@ -18,11 +18,12 @@ constexpr Duration kCallTimeout = 500ms;
 class FullSpaceRepairTest : public testing::TestWithParam<int> {
  protected:
   // Each node is in its own rack. The client uses the first.
-  void StartSpace(uint32_t node_count, uint64_t ram_bytes = 256 * kKiB) {
+  void StartSpace(uint32_t node_count, uint64_t ram_bytes = 256 * kKiB,
+                  uint64_t disk_bytes = 160 * kKiB) {
     space_.emplace(
         loop_, SimulatedSpaceOptions{.node_count = node_count,
                                      .rack_count = node_count,
-                                     .store = {.ram_bytes = ram_bytes, .disk_bytes = 160 * kKiB}});
+                                     .store = {.ram_bytes = ram_bytes, .disk_bytes = disk_bytes}});
     ASSERT_TRUE(space_->Initialize().ok());
     ConnectClient();
     loop_.RunFor(5s);
@@ -155,7 +156,9 @@ TEST_P(FullSpaceRepairTest, SmallReplicasMoveUntilALargeOneFits) {
 }
 
 TEST_P(FullSpaceRepairTest, RepairThatCannotFitLetsTheSpaceDrain) {
-  StartSpace(4);
+  StartSpace(4, 256 * kKiB, /*disk_bytes=*/0);
+  // As a space of an earlier release could be.
+  for (SimulatedHost& host : space_->hosts()) host.process->store->SetUsableShares({});
   const Version version_count = PutUntilRefused("snapshot/0", kSmallBytes);
   space_->CrashNode(GetHost(3));
   EXPECT_GT(CountUnrepairedVersions(), 0);
@@ -186,7 +189,7 @@ TEST_P(FullSpaceRepairTest, RollingRestartLeavesTheReserveOfTheNextStage) {
   ExpectReadable("snapshot/0", version_count);
 }
 
-TEST_P(FullSpaceRepairTest, RestartedNodeEventuallyRestoresTheReplicasOfADeadOne) {
+TEST_P(FullSpaceRepairTest, RestartedNodeRestoresTheReplicasOfADeadOne) {
   StartSpace(4);
   PutUntilRefused("snapshot/0", kSmallBytes);
   space_->TerminateNode(GetHost(1));
@@ -194,9 +197,7 @@ TEST_P(FullSpaceRepairTest, RestartedNodeEventuallyRestoresTheReplicasOfADeadOne
   space_->StartNode(GetHost(1));
   ASSERT_TRUE(loop_.RunUntil([&] { return GetHost(1).process->node->view().IsReady(); }, 60s));
   space_->CrashNode(GetHost(3));
-  const uint64_t version_count = CountUnrepairedVersions();
-  loop_.RunFor(30 * space_->options().settings.failure_timeout);
-  EXPECT_LT(CountUnrepairedVersions(), version_count);
+  EXPECT_EQ(CountUnrepairedVersions(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FullSpaceRepairTest, testing::Range(1, 4));

@@ -78,6 +78,9 @@ TEST_P(SoleReplicaMoveTest, SurvivesATargetThatFailsBeforeTheCommit) {
   constexpr Version kVersionCount = 24;  // One more than Watermark::kOverflow.
   ChangeStream(StreamOptions{.tolerated_failures = 0});
   local_host_.object_disk.conditions.filesystem_bytes = 0;
+  loop_.RunFor(1s);
+  local_host_.process->store->SetUsableShares(
+      {});  // Puts would leave the node before it overflows.
   for (Version version = 1; version <= kVersionCount; ++version) ASSERT_TRUE(PutObject().ok());
   space_.network().SetConditions({.min_delay = 10ms, .max_delay = 10ms});
   ASSERT_NO_FATAL_FAILURE(CrashTargetBeforeCommit());

@@ -497,10 +497,14 @@ TEST_F(DiskFaultTest, RepairLeavesCapacityForTheLargerObjectsOfASmallerStream) {
   ASSERT_TRUE(PutObject(2 * kMiB, "model").ok());
   while (PutObject(300 * kKiB, "input/0", CopyPurpose::kRepair).ok()) {
   }
-  EXPECT_TRUE(PutObject(2 * kMiB, "model").ok());
+  CopyOptions options(CopyPurpose::kPut);
+  options.replaced_bytes = 2 * kMiB;
+  EXPECT_TRUE(store_->AdmitReplica(MakeTestObject(0, 2 * kMiB, "model"), options).ok());
 }
 
 TEST_F(DiskFaultTest, FlushOfAFullNodeMayExceedTheDiskLimit) {
+  options_.disk_bytes = options_.ram_bytes / 2;
+  RestartStore();
   const ObjectList objects = PutObjects(kMiB);
   store_->SetDiskLimitEnforced(false);
   for (const ObjectDescriptor& object : objects) ASSERT_TRUE(SyncObject(object).ok());
@@ -509,7 +513,7 @@ TEST_F(DiskFaultTest, FlushOfAFullNodeMayExceedTheDiskLimit) {
 }
 
 TEST_F(DiskFaultTest, CopyLimitHasSpaceForRepairedAndNewOutputs) {
-  options_.max_copy_count = 48;
+  options_.max_copy_count = 64;
   RestartStore();
   store_->SetRetainedCounts({{"output", 4}});
   for (const auto purpose : {CopyPurpose::kPut, CopyPurpose::kRepair}) {
@@ -525,10 +529,11 @@ TEST_F(DiskFaultTest, RestorationFitsAlthoughRetainingStreamsWereAdded) {
   options_.max_copy_count = 400;
   RestartStore();
   store_->SetRetainedCounts({{"output0", 16}, {"output1", 16}});
-  // Without retaining streams, puts can add 355 copies of one stream and then 35 of another.
-  for (int index = 0; index < 35; ++index)
+  // Without retaining streams, puts can add what one failure raises to 333 copies of one stream
+  // and 33 of another.
+  for (int index = 0; index < 33; ++index)
     ASSERT_TRUE(PutObject(kKiB, "log/0", CopyPurpose::kRepair).ok());
-  for (int index = 0; index < 355; ++index)
+  for (int index = 0; index < 333; ++index)
     ASSERT_TRUE(PutObject(kKiB, "input/0", CopyPurpose::kRepair).ok()) << index;
 }
 

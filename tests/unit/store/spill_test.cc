@@ -10,7 +10,7 @@ class SpillSizeTest : public StoreFixture, public testing::WithParamInterface<ui
 TEST_P(SpillSizeTest, FillsBothTiersWritesEachCopyOnceAndFreesEverything) {
   const ObjectList objects = PutObjects(GetParam());
   const NodeUsage usage = store_->GetUsage();
-  EXPECT_GT(objects.size() * GetParam(), (options_.ram_bytes + options_.disk_bytes) * 2 / 3);
+  EXPECT_GT(objects.size() * GetParam(), options_.disk_bytes * 2 / 3);
   EXPECT_LE(disk_.GetAllocatedBytes(), options_.disk_bytes);
   EXPECT_EQ(usage.disk_used_bytes, disk_.GetAllocatedBytes());
   EXPECT_LE(usage.disk_written_bytes, usage.disk_used_bytes);
@@ -136,7 +136,12 @@ TEST_F(SpillTest, DurablePutsOnAFullDiskDoNotFragmentThePackBlocks) {
   options_ = {.ram_bytes = 640 * kKiB, .disk_bytes = 640 * kKiB};
   RestartStore();
   const ObjectList objects = PutObjects(6 * kKiB);
-  const uint64_t initial_free_bytes = store_->GetFreeCapacity();
+  const auto get_free_bytes = [&] {
+    const NodeUsage usage = store_->GetUsage();
+    return options_.ram_bytes + options_.disk_bytes - usage.flush_required_bytes -
+           usage.disk_used_bytes;
+  };
+  const uint64_t initial_free_bytes = get_free_bytes();
   ObjectList outputs;
   for (int round = 0; round < 40; ++round) {
     const Result<ObjectDescriptor> output = PutObject(2 * kKiB, "output/0");
@@ -155,7 +160,7 @@ TEST_F(SpillTest, DurablePutsOnAFullDiskDoNotFragmentThePackBlocks) {
     outputs.push_back(*output);
     if (outputs.size() == 2) RemoveObjects(std::exchange(outputs, {}));
   }
-  EXPECT_GE(store_->GetFreeCapacity() + 8 * kKiB, initial_free_bytes);
+  EXPECT_GE(get_free_bytes() + 8 * kKiB, initial_free_bytes);
   ExpectIntact(objects);
 }
 

@@ -104,7 +104,7 @@ TEST_F(StoreTest, WaitingPutIsAdmittedWhenCapacityReturns) {
 }
 
 TEST_F(StoreTest, FullNodeAdmitsWhatLetsItDrain) {
-  EXPECT_GE(PutObjects(kMiB, SIZE_MAX, "input/0").size(), 32);
+  EXPECT_GE(PutObjects(kMiB, SIZE_MAX, "input/0").size(), 28);
   EXPECT_TRUE(PutObject(kMiB, "input/0", CopyPurpose::kRepair).ok());
   EXPECT_TRUE(PutObject(kMiB, "input/1", CopyPurpose::kLaggingPut).ok());
   EXPECT_GE(PutObjects(kMiB, SIZE_MAX, "output/0").size(), 1);

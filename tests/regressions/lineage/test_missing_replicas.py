@@ -1,10 +1,11 @@
-"""A put with lineage reserves capacity for its missing replicas, and a full space still drains."""
+"""A space keeps capacity for the replicas that versions with lineage lack, and still drains."""
 
 import collections
 import concurrent.futures
 import contextlib
 import itertools
 import os
+import random
 import time
 
 import pytest
@@ -45,7 +46,7 @@ def fail_stage(cluster, clients):
 
 
 def restart_nodes(cluster, nodes):
-    """End the reservations on `nodes`. Return a client with a new worker on each."""
+    """Return a client with a new worker on each of `nodes`."""
     clients = []
     for node in nodes:
         node.terminate()
@@ -62,7 +63,7 @@ def start_workers(clients, recipe="expand"):
 
 
 def fill_mixed_space(clients, source, stream):
-    """Put outputs on the last node, and versions whose repair would take their reservations."""
+    """Put outputs on the last node, and versions whose repair competes with them."""
     infos = [put_output(clients[2], f"{stream}/lineage", [source], index) for index in range(8)]
     with contextlib.suppress(rostrum.BackpressureError):
         for client in itertools.cycle(clients):
@@ -70,8 +71,8 @@ def fill_mixed_space(clients, source, stream):
     return infos
 
 
-def test_conversions_keep_to_their_own_reservations(start_cluster):
-    cluster, clients, source = start_space(start_cluster, "32MiB")
+def test_early_conversions_leave_capacity_for_later_ones(start_cluster):
+    cluster, clients, source = start_space(start_cluster, 32, 96)
     for stream in ("model", "reduced"):
         clients[0].create_stream(stream, keep_last=1)
     fill_space(clients, source, ["field"], MIB // 2)
@@ -86,10 +87,10 @@ def test_conversions_keep_to_their_own_reservations(start_cluster):
     cluster.wait_for_status(is_replicated)
 
 
-def test_space_drains_after_another_file_has_taken_reserved_disk_space(create_cluster):
-    cluster = create_cluster(3, rack_count=3, ram="32MiB", disk="128MiB")
-    with start_on_ext4(cluster, "200M"):
-        _, clients, source = start_space(lambda *_arguments, **_options: cluster, None)
+def test_space_drains_after_another_file_has_taken_the_disk_space(create_cluster):
+    cluster = create_cluster(3, rack_count=3, ram="32MiB", disk="205MiB")
+    with start_on_ext4(cluster, "280M"):
+        _, clients, source = start_space(lambda *_arguments, **_options: cluster)
         clients[0].create_stream("reduced", keep_last=1)
         for index in range(150):
             put_output(clients[index % 3], f"field/{index % 3}", [source], index)
@@ -103,7 +104,7 @@ def test_space_drains_after_another_file_has_taken_reserved_disk_space(create_cl
 
 
 def test_other_puts_leave_capacity_for_the_outputs_of_one_node(start_cluster):
-    cluster, clients, source = start_space(start_cluster, "16MiB")
+    cluster, clients, source = start_space(start_cluster)
     for index in range(20):
         put_output(clients[0], "output", [source], index)
     fill_stream(clients[1], "output")
@@ -111,8 +112,8 @@ def test_other_puts_leave_capacity_for_the_outputs_of_one_node(start_cluster):
     cluster.wait_for_status(is_replicated)
 
 
-def test_reservations_end_with_their_versions(start_cluster):
-    _, clients, source = start_space(start_cluster, "16MiB")
+def test_missing_replicas_stop_counting_when_their_versions_retire(start_cluster):
+    _, clients, source = start_space(start_cluster)
     clients[0].create_stream("output", keep_last=1)
     for index in range(300):
         put_output(clients[0], "output", [source], index)
@@ -123,8 +124,8 @@ def test_reservations_end_with_their_versions(start_cluster):
         clients[0].put("plain", bytes(MIB))
 
 
-def test_repair_takes_reserved_capacity_and_leaves_the_next_stage_its_own(start_cluster):
-    cluster, clients, source = start_space(start_cluster, "16MiB")
+def test_repair_leaves_capacity_for_the_next_stage(start_cluster):
+    cluster, clients, source = start_space(start_cluster)
     clients[0].create_stream("reduced", keep_last=1)
     for index in range(12):
         put_output(clients[0], "field/lineage", [source], index)
@@ -136,7 +137,7 @@ def test_repair_takes_reserved_capacity_and_leaves_the_next_stage_its_own(start_
 
 @pytest.mark.parametrize("do_workers_fail", [False, True])
 def test_next_stage_puts_after_a_reader_has_run_ahead(start_cluster, do_workers_fail):
-    cluster, clients, source = start_space(start_cluster, "16MiB")
+    cluster, clients, source = start_space(start_cluster)
     clients[0].create_stream("field", until_consumed=["analysis"])
     clients[0].create_stream("reduced", keep_last=1)
     if do_workers_fail:
@@ -154,7 +155,7 @@ def test_next_stage_puts_after_a_reader_has_run_ahead(start_cluster, do_workers_
 
 
 def test_concurrent_readers_of_chains_finish_after_the_workers_have_restarted(start_cluster):
-    cluster, clients, source = start_space(start_cluster, "16MiB")
+    cluster, clients, source = start_space(start_cluster)
     steps = fill_space(clients, source, ["first", "second", "third"], MIB)
     clients = fail_stage(cluster, clients)
     start_workers(clients)
@@ -164,8 +165,8 @@ def test_concurrent_readers_of_chains_finish_after_the_workers_have_restarted(st
         read.result()
 
 
-def test_reservations_outlast_a_restart(start_cluster):
-    cluster, clients, source = start_space(start_cluster, "16MiB")
+def test_missing_replicas_fit_after_a_restart(start_cluster):
+    cluster, clients, source = start_space(start_cluster)
     for index in range(20):
         put_output(clients[0], "output", [source], index)
     clients += restart_nodes(cluster, cluster.nodes[1:])
@@ -175,8 +176,8 @@ def test_reservations_outlast_a_restart(start_cluster):
 
 
 @pytest.mark.parametrize("has_dead_node", [False, True])
-def test_regenerated_versions_precede_restored_reservations(start_cluster, has_dead_node):
-    cluster = start_cluster(3, rack_count=3, ram="16MiB", disk="32MiB")
+def test_regenerated_versions_take_replicas_after_a_restart(start_cluster, has_dead_node):
+    cluster = start_cluster(3, rack_count=3, ram="16MiB", disk="74MiB")
     if has_dead_node:
         spare_node = cluster.add_node()
         spare_node.kill()
@@ -200,10 +201,10 @@ def test_regenerated_versions_precede_restored_reservations(start_cluster, has_d
 
 
 def test_regenerated_versions_take_replicas_on_a_replacement_node(start_cluster):
-    cluster = start_cluster(3, rack_count=3, ram="16MiB", disk="32MiB")
+    cluster = start_cluster(3, rack_count=3, ram="16MiB", disk="74MiB")
 
     def expand_slowly(inputs, parameters):
-        # The shards restore the reservations before most regenerations have finished.
+        # The replacement joins before most regenerations have finished.
         time.sleep(0.4 if parameters["size"] == MIB else 0)
         return expand_input(inputs, parameters)
 
@@ -225,8 +226,8 @@ def test_regenerated_versions_take_replicas_on_a_replacement_node(start_cluster)
 
 
 @pytest.mark.parametrize("is_drained", [False, True])
-def test_reservations_outlast_the_replacement_of_their_nodes(start_cluster, is_drained):
-    cluster, clients, source = start_space(start_cluster, "16MiB")
+def test_missing_replicas_fit_after_the_other_nodes_are_replaced(start_cluster, is_drained):
+    cluster, clients, source = start_space(start_cluster)
     for index in range(20):
         put_output(clients[0], "output", [source], index)
     for node in cluster.nodes[1:]:
@@ -243,9 +244,8 @@ def test_reservations_outlast_the_replacement_of_their_nodes(start_cluster, is_d
     cluster.wait_for_status(is_replicated)
 
 
-@pytest.mark.xfail(reason="repairs take the capacity of the lost versions", strict=False)
 def test_every_version_has_a_copy_after_the_workers_have_restarted(start_cluster):
-    cluster, clients, source = start_space(start_cluster, "16MiB")
+    cluster, clients, source = start_space(start_cluster)
     infos = fill_mixed_space(clients, source, "output")
     clients = fail_stage(cluster, clients)
     start_workers(clients)
@@ -254,9 +254,8 @@ def test_every_version_has_a_copy_after_the_workers_have_restarted(start_cluster
     check_readable(cluster.connect(), infos, timeout=3)
 
 
-@pytest.mark.xfail(reason="a recipe evicts only its own regenerated copies", strict=False)
 def test_second_recipe_regenerates_after_the_workers_have_restarted(start_cluster):
-    cluster, clients, source = start_space(start_cluster, "16MiB")
+    cluster, clients, source = start_space(start_cluster)
     start_workers(clients, "other")
     cluster.wait_until(
         lambda: put_output(clients[2], "other", [source], 0, MIB, "other").protection == "lineage"
@@ -269,11 +268,54 @@ def test_second_recipe_regenerates_after_the_workers_have_restarted(start_cluste
     clients[0].get("other", timeout=5)
 
 
-@pytest.mark.xfail(reason="each node reserves the same free disk space", strict=False)
+@pytest.mark.xfail(reason="each node counts the same free disk space", strict=False)
 def test_outputs_on_one_filesystem_take_replicas(create_cluster):
     cluster = create_cluster(3, rack_count=3, ram="16MiB", disk="1GB", worker_timeout="5s")
     with mount_ext4(cluster.directory / "data", "400M"):
-        _, clients, source = start_space(lambda *_arguments, **_options: cluster.start(), None)
+        _, clients, source = start_space(lambda *_arguments, **_options: cluster.start())
         fill_space(clients, source, ["field"], MIB)
         close_workers(clients)
         cluster.wait_for_status(is_replicated, timeout=5)
+
+
+def test_holder_counts_missing_replicas_across_a_restart_until_they_exist(start_cluster):
+    def count_replicas():
+        return [round(node["replica_bytes"] / MIB) for node in cluster.get_status()["nodes"]]
+
+    cluster, clients, source = start_space(start_cluster)
+    infos = [put_output(clients[0], "output", [source], index) for index in range(8)]
+    assert any(info.protection == "lineage" for info in infos)
+    cluster.wait_until(lambda: sum(count_replicas()) == 16)
+    clients += restart_nodes(cluster, cluster.nodes[:1])
+    cluster.wait_until(lambda: sum(count_replicas()) == 16)
+    close_workers(clients)
+    cluster.wait_for_status(is_replicated)
+    cluster.wait_until(lambda: sum(count_replicas()) == 16 and max(count_replicas()) <= 8)
+
+
+@pytest.mark.parametrize("plain_share", [0, 0.5])
+def test_full_space_loses_nothing_when_its_stage_fails_with_a_rack(start_cluster, plain_share):
+    cluster = start_cluster(8, rack_count=4, ram="16MiB", disk="32MiB")
+    clients = [node.connect() for node in cluster.nodes]
+    start_workers(clients)
+    clients[0].put("input", b"seed")
+    source = clients[0].get("input")
+    generator, infos = random.Random(1), []
+    with contextlib.suppress(rostrum.BackpressureError):
+        for index, client in enumerate(itertools.cycle(clients)):
+            name = f"output/{index % 8}"
+            if generator.random() < plain_share:
+                infos.append(client.put(name, generator.randbytes(MIB), timeout=5))
+            else:
+                infos.append(put_output(client, name, [source], index, timeout=5))
+    assert any(info.protection == "lineage" for info in infos)
+    for node in cluster.nodes[3::4]:
+        node.kill()
+    close_workers(clients)
+    cluster.nodes[3].wait_for_state("dead")
+    clients = [node.connect() for node in cluster.nodes if node.is_running()]
+    start_workers(clients)
+    check_readable(clients[0], infos)
+    close_workers(clients)
+    cluster.wait_for_status(lambda status: status["versions"]["under_protected"] == 0)
+    check_readable(cluster.connect("n0"), infos)
