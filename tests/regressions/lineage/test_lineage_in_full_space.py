@@ -198,7 +198,7 @@ def test_pinned_inputs_are_reported_and_freed_as_outputs_retire(start_cluster):
     cluster.wait_for_status(
         lambda status: "lineage pins 47.2 MB" in str(status["problems"]), timeout=60
     )
-    for info in infos[:-15]:
+    for info in infos[:-6]:
         client.retire(info.name, info.version)
     cluster.wait_for_status(is_replicated, timeout=60)
     client.put("output", bytes(4 * MIB))

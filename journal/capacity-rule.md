@@ -1,0 +1,55 @@
+# One capacity rule instead of reservations
+
+## Problem
+
+Puts could take the capacity that repair would need. Reservations, two evictors and four restoration modes tried to win it back, and each
+had to guess which node or version a request stood for. Three full nodes could not restore their protection after one failed. With lineage, a
+rack's failure and a restart of the stage lost 9% of the versions.
+
+## The limit of puts
+
+The rule was modelled on nodes that are only counters (`capacity_model_test.cc`), with random and first-fit placement and no moves.
+
+| Option | Share of *C* with 3, 4, 10, 50 racks | Result |
+| --- | --- | --- |
+| Leave the share of the *f* largest domains free | 67, 75, 90, 98% | Enough in sum, but not for every placement. If racks A and B of four hold the same versions and A fails, C and D have room for two thirds of them. Racks of 2, 2 and 1 break it in any placement. |
+| Let the domains that lack a version take all that the failed ones held: (*m* − 2*f*) / (*m* − *f*) | 50, 67, 89, 98% | Any order of repairs succeeds. Needlessly low with 2*f* + 1 domains, where the placement after a failure is forced. |
+| Let one domain hold every version: (*f* + 1) / *m* | 67, 50, 20, 4% | Exact with 2*f* + 1 domains. |
+| **The larger of the last two**, times 15/16 | 63, 63, 83, 92% | 600 random spaces with unequal racks and *f* up to 3 are repaired completely. |
+
+One share for all nodes fails with unequal racks: 100, 1 and 1 nodes would get 2%. Counting no domain as larger than the (2*f* + 1)-th
+gives the small racks the full share. The sixteenth is for the next stage after the repair, and for the granularity of objects.
+
+The limit is the lesser of those for the live nodes and for all members. With the live nodes alone, a failure in three racks raised it,
+and waiting producers would have raced the repair for its capacity.
+
+## Draining after a repair
+
+Repair raises a full node far above the limit, so a fixed threshold for outputs blocks them. Three ways to count them apart:
+
+- **By the size of the stream.** It fails for 64 equal streams, which are all small.
+- **By a flag on each copy.** Consumed inputs then never pay for accumulating outputs, and a restart loses the flags.
+- **By what repair has added** (chosen): one counter for each resource, which small streams and lagging names ignore. A restart counts
+  like a repair, so it renews the reserve. A space that is resumed again and again while it is full can therefore creep above its limit.
+
+The dynamic thresholds below the limit stay. Their sum over peers now also applies to lagging names, whose 64 streams otherwise take everything.
+
+The model of the three-stage campaign (7 MB) exceeds the reserve (4.4 MB). A put that replaces a version does not grow the space, but may land on other
+nodes. A tolerance of one version deadlocks once the two holders are above their limits, so it is two.
+
+## Lineage
+
+| Option | Result |
+| --- | --- |
+| A fixed cap on a node's unreplicated bytes, inside extra headroom | Costs every space capacity, also without lineage. It does not bound the total: conversions go above other nodes' limits, and free the cap again. |
+| The holder counts the missing replicas against its own limit | Lineage costs what replicas cost, as before. Alone it has the same leak: an empty node that has returned takes outputs although every other is full. |
+| **That, a stateless probe of *f* other domains, and a release only if the target was within its limit** | Chosen. A lost notice or a full target only counts too much, until the version retires. |
+
+## Result
+
+`FullSpaceTest` passes its first 160 seeds, and the mutations that remove the limit or the count of missing replicas. Seven expected failures pass.
+One stream fills 56% of *C* with three racks and 82% with fifty, against 89% of both tiers before.
+
+A wrong guess was that repair's wait for spill belonged to the restoration modes. Without it, each small replica gets a file, which takes up to eight times its size.
+
+Random placement strands capacity in unequal racks: racks of 2, 2 and 1 took 87% of their usable capacity, because the single node's last part has no partner.
