@@ -2,13 +2,12 @@
 #include <array>
 #include <cstdio>
 
-#include "c_api/conversions.h"
-#include "c_api/handle_table.h"
+#include "c_api/calls.h"
 #include "client/get/output_binding.h"
 #include "rostrum/c.h"
 
-struct rostrum_client : rostrum::c_api::OpaqueHandle<rostrum::Client> {};
 struct rostrum_future : rostrum::c_api::OpaqueHandle<rostrum::PutFuture> {};
+struct rostrum_ack_future : rostrum::c_api::OpaqueHandle<rostrum::AckFuture> {};
 struct rostrum_writer : rostrum::c_api::OpaqueHandle<rostrum::Writer> {};
 struct rostrum_subscription : rostrum::c_api::OpaqueHandle<rostrum::Subscription> {};
 struct rostrum_name_iterator : rostrum::c_api::OpaqueHandle<rostrum::NameIterator> {};
@@ -21,51 +20,12 @@ static_assert(ROSTRUM_IO_ERROR == static_cast<int>(ErrorCode::kIoError));
 // A fixed buffer, so that reporting std::bad_alloc does not allocate.
 thread_local std::array<char, 2048> error_message;
 
-// No exception may reach a C or Fortran caller.
-template <typename Function>
-rostrum_status RunCall(const Function& function) {
-  try {
-    function();
-    return ROSTRUM_OK;
-  } catch (const std::exception& error) {
-    rostrum_set_error_message(error.what());
-    const auto* call_error = dynamic_cast<const CallError*>(&error);
-    return call_error == nullptr ? ROSTRUM_IO_ERROR : static_cast<rostrum_status>(call_error->code);
-  }
-}
-
 void StoreVersion(Result<VersionInfo> info, int64_t* version) {
   Unwrap(info.status());
   if (version != nullptr) *version = info->version;
 }
 
-Status MakeStaleHandleError(const char* parameter) {
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "{} has been freed, closed or reused, possibly through a copy of it", parameter);
-}
-
-// Returns a pointer that is not null, or the value behind an opaque handle.
-template <typename T>
-auto RequireArgument(const char* parameter, T* pointer) {
-  RequirePointer(parameter, pointer);
-  if constexpr (requires { typename T::Value; }) {
-    if (auto value = FindHandle(pointer)) return value;
-    throw CallError(MakeStaleHandleError(parameter));
-  } else {
-    return pointer;
-  }
-}
-
-template <typename Source>
-rostrum_object* CreateObject(Source source) {
-  const auto object = std::make_shared<OwnedObject>(std::move(source));
-  object->set_id(HandleTable<OwnedObject>::GetInstance().Insert(object));
-  return object.get();
-}
-
 }  // namespace
-
-#define REQUIRE(parameter) RequireArgument(#parameter, parameter)
 
 // Functions with C linkage are the same in every namespace.
 extern "C" {
@@ -292,6 +252,22 @@ rostrum_status rostrum_ack_event(rostrum_subscription* subscription, const rostr
     Unwrap(REQUIRE(subscription)->Ack(owned->event(), ToCallOptions(timeout)));
   });
 }
+
+rostrum_status rostrum_ack_event_async(rostrum_subscription* subscription,
+                                       const rostrum_object* event, double timeout,
+                                       rostrum_ack_future** future) {
+  return RunCall([&] {
+    const auto* owned = static_cast<const OwnedObject*>(REQUIRE(event));
+    AckFuture ack = Unwrap(REQUIRE(subscription)->AckAsync(owned->event(), ToCallOptions(timeout)));
+    if (future != nullptr) *future = CreateHandle<rostrum_ack_future>(std::move(ack));
+  });
+}
+
+rostrum_status rostrum_wait_for_ack(rostrum_ack_future* future, double timeout) {
+  return RunCall([&] { Unwrap(REQUIRE(future)->Wait(ToCallOptions(timeout))); });
+}
+
+void rostrum_free_ack_future(rostrum_ack_future* future) { RemoveHandle(future); }
 
 void rostrum_close_subscription(rostrum_subscription* subscription) {
   if (const auto value = RemoveHandle(subscription)) RunCall([&] { value->Close(); });

@@ -12,7 +12,7 @@ struct RegenerationOptions {
   // and repair adds the others.
   uint32_t pinned_replica_count = 0;
   Durability min_durability = Durability::kMemory;
-  bool is_awaited = false;  // A reader waits, so the job precedes others.
+  bool is_awaited = false;  // A reader waits, so it precedes other jobs and repairs.
 };
 
 }  // namespace rostrum

@@ -31,7 +31,8 @@ bool IsPutAdmitted(const ResourceRequest& request, const ResourceState& state) {
 // The limit of puts keeps this free after any tolerated failure. After more, the space still
 // drains, and the first copy of a version precedes the further ones of others.
 uint64_t GetRepairReserve(const ResourceRequest& request, const ResourceState& state) {
-  if (request.purpose == CopyPurpose::kRegeneration) return state.peer_used / 32;
+  if (request.purpose == CopyPurpose::kAwaitedRegeneration) return state.peer_used / 64;
+  if (request.purpose == CopyPurpose::kRegeneration) return state.peer_used / 16;
   if (request.purpose == CopyPurpose::kConversion) return state.peer_used / 8;
   // A stream that is alone on the node has left more, which the others may have taken.
   const uint64_t stream_reserve =

@@ -21,7 +21,7 @@ constexpr bool IsPutPurpose(CopyPurpose purpose) {
 // True if the copy restores protection, and may therefore exceed the limit of puts.
 constexpr bool IsRepairPurpose(CopyPurpose purpose) {
   return purpose == CopyPurpose::kRepair || purpose == CopyPurpose::kRegeneration ||
-         purpose == CopyPurpose::kConversion;
+         purpose == CopyPurpose::kAwaitedRegeneration || purpose == CopyPurpose::kConversion;
 }
 
 // One resource of a node, as a replica of one stream finds it.

@@ -118,9 +118,9 @@ std::string ReplicaAdmission::CheckCopyCount(std::string_view stream,
   };
   if (IsAdmittedAmongStreams(request, state, get_count)) return "";
   return fmt::format(
-      "refuses stream {:?}: it holds {} copies, and of {} it keeps the rest for other streams and "
-      "repair; the limit is --max-copies, which by default follows the memory limit",
-      stream, state.used, max_copy_count_);
+      "refuses stream {:?}: it holds {} of {} copies, and puts may fill {}, of which some are for "
+      "other streams; the limit is --max-copies, which by default follows the memory limit",
+      stream, state.used, max_copy_count_, state.limit);
 }
 
 std::string ReplicaAdmission::CheckBytes(std::string_view stream, uint64_t size,
@@ -143,10 +143,10 @@ std::string ReplicaAdmission::CheckBytes(std::string_view stream, uint64_t size,
     return "";
   }
   return fmt::format(
-      "refuses {} for stream {:?}: it holds {}, and of {} it keeps the rest for other streams and "
-      "repair; the limit is --ram and {}",
-      FormatSize(size), stream, FormatSize(state.used),
-      FormatSize(std::min(GetNodeCapacity(), state.used + state.free)), DescribeDiskLimit());
+      "refuses {} for stream {:?}: it holds {}, puts may fill {}, and it has {} free, of which "
+      "some is for other streams; the limit is --ram and {}",
+      FormatSize(size), stream, FormatSize(state.used), FormatSize(state.limit),
+      FormatSize(state.free), DescribeDiskLimit());
 }
 
 // Other replicas can move to RAM, so a durable stream competes only with durable ones.
@@ -190,10 +190,10 @@ std::string ReplicaAdmission::CheckDiskBytes(std::string_view stream, uint64_t l
     request.replaced_size = EstimateDiskLength({*request.replaced_size, 1});
   if (IsAdmittedAmongStreams(request, state, get_length)) return "";
   return fmt::format(
-      "refuses {} for the durable stream {:?}: its disk holds {} of such streams, and of {} it "
-      "keeps the rest for other streams and repair; the limit is {}",
-      FormatSize(length), stream, FormatSize(state.used), FormatSize(state.used + state.free),
-      DescribeDiskLimit());
+      "refuses {} for the durable stream {:?}: its disk holds {} of such streams, puts may fill "
+      "{}, and it has {} free, of which some is for other streams; the limit is {}",
+      FormatSize(length), stream, FormatSize(state.used), FormatSize(state.limit),
+      FormatSize(state.free), DescribeDiskLimit());
 }
 
 uint64_t ReplicaAdmission::GetFreeBytesFor(std::string_view stream, uint64_t size,

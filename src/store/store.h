@@ -26,11 +26,12 @@ enum class CopyPurpose : uint8_t {
   kLaggingPut,
   kRestore,  // A replica of a put from an archive or a checkpoint.
   kRepair,
-  kRegeneration,  // The recomputed copy of a version that has no replica.
-  kConversion,    // A further replica of a version that its lineage still protects.
-  kOverflow,      // A replica that another node has no RAM for.
-  kRead,          // Cache for a waiting reader.
-  kPrefetch,      // Cache for a reader that has not asked yet.
+  kRegeneration,         // The recomputed copy of a version that has no replica.
+  kAwaitedRegeneration,  // kRegeneration of a version that a reader waits for.
+  kConversion,           // A further replica of a version that its lineage still protects.
+  kOverflow,             // A replica that another node has no RAM for.
+  kRead,                 // Cache for a waiting reader.
+  kPrefetch,             // Cache for a reader that has not asked yet.
 };
 
 struct CopyOptions {

@@ -10,7 +10,10 @@ inline CopyOptions GetCopyOptions(const AdmissionClass& admission) {
   CopyOptions options(admission.is_lagging ? CopyPurpose::kLaggingPut : CopyPurpose::kPut);
   if (admission.is_restored)
     options.purpose = admission.may_exceed_limit ? CopyPurpose::kRepair : CopyPurpose::kRestore;
-  if (admission.regeneration) options.purpose = CopyPurpose::kRegeneration;
+  if (admission.regeneration) {
+    options.purpose = admission.regeneration->is_awaited ? CopyPurpose::kAwaitedRegeneration
+                                                         : CopyPurpose::kRegeneration;
+  }
   options.missing_replica_count = admission.missing_replica_count;
   options.replaced_bytes = admission.replaced_bytes;
   options.run_reserve_count = admission.run_reserve_count;

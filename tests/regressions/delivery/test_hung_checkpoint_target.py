@@ -38,5 +38,5 @@ def test_hung_target_does_not_block_puts(start_cluster, fault_library):
 
 
 def test_pins_below_their_limit_end_after_a_stall(start_cluster, fault_library):
-    cluster = start_cluster(3, ram="256MB", max_copies=256)
+    cluster = start_cluster(3, ram="256MB", max_copies=410)
     check_puts_continue(cluster, fault_library, os.urandom(70_000), keep_last=250)

@@ -120,7 +120,7 @@ TEST_F(StoreTest, RepairAtTheCopyLimitLeavesCopiesForSeveralRetainedOutputs) {
     while (PutObject(100, "input/0", purpose).ok()) {
     }
   }
-  EXPECT_TRUE(PutObject(100, "input/0", kRegeneration).ok());
+  EXPECT_TRUE(PutObject(100, "input/0", kAwaitedRegeneration).ok());
   EXPECT_GE(PutObjects(100, SIZE_MAX, "output/0").size(), 8);
   EXPECT_TRUE(PutObject(100, "model").ok());
 }
