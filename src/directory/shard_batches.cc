@@ -37,7 +37,6 @@ Task<Result<LookupManyRequest::Reply>> Shard::LookUpVersions(LookupManyRequest r
       continue;
     }
     if (record->relies_on_lineage) {
-      leader_->output_evictor().RecordLookup(record->object, /*is_input=*/false);
       leader_->regenerator().PrioritizeObject(record->object.id);
     }
     reply_bytes += record->EstimateSize();

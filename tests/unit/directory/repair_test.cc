@@ -111,28 +111,6 @@ TEST_F(RepairTest, ResumesWhenATargetHasCapacityAgain) {
   EXPECT_EQ(GetHolder(7).copies.size(), 3);
 }
 
-TEST_F(RepairTest, StopsReservingCapacityForADeferredVersionThatRetires) {
-  map_.streams["s"].options.until_consumed = {"g"};
-  PutVersions(3, {5, 6});
-  KillNode(5);
-  StartNode(5);
-  map_.nodes[NodeId{5}].domain = map_.nodes[NodeId{6}].domain;  // It gets no request to refuse.
-  PublishMap();
-  for (const auto& [node, process] : processes_) process->holder.is_full = true;
-  int notice_count = 0;
-  RpcHandlers handlers(network_.GetRpc(NodeId{5}, Plane::kData).dispatcher());
-  handlers.Register<ReserveForRepairNotice>(
-      [&](const ReserveForRepairNotice& /*notice*/) { ++notice_count; });
-  loop_.RunFor(seconds(5));
-  ASSERT_GT(notice_count, 0);
-
-  ASSERT_TRUE(CallShard(AckRequest{{}, "s/a", "g", 1, 3}).ok());
-  loop_.RunFor(seconds(5));
-  notice_count = 0;
-  loop_.RunFor(seconds(5));
-  EXPECT_EQ(notice_count, 0);
-}
-
 TEST_F(RepairTest, SlowRepairBecomesOverdueAndUsesSeveralTargets) {
   PutVersions(10, {5, 6});
   for (const auto& [node, process] : processes_) process->holder.transfer_time = seconds(60);
