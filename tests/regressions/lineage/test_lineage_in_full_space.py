@@ -174,7 +174,7 @@ def delete_shared_inputs(start_cluster, drains_spare_nodes=False):
     names = [f"snapshot/{index}" for index in range(45)]
     for name, client in zip(names, itertools.cycle(producers)):
         client.put(name, bytes(MIB))
-    inputs = [[client.get(name, copy=True) for name in names] for client in producers][0]
+    inputs = [producers[0].get(name, copy=True) for name in names]
     infos = []
     with contextlib.suppress(rostrum.BackpressureError):
         while not drains_spare_nodes or len(infos) < 54:

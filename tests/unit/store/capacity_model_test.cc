@@ -20,8 +20,8 @@ class ModelSpace {
  public:
   enum class Placement : uint8_t { kRandom, kFirstFit };
 
-  ModelSpace(std::vector<uint64_t> rack_sizes, uint32_t tolerated_failures = 1,
-             Placement placement = Placement::kRandom)
+  explicit ModelSpace(std::vector<uint64_t> rack_sizes, uint32_t tolerated_failures = 1,
+                      Placement placement = Placement::kRandom)
       : rack_sizes_(std::move(rack_sizes)),
         tolerated_failures_(tolerated_failures),
         placement_(placement) {
