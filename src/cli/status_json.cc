@@ -24,6 +24,7 @@ Json ConvertNode(const NodeStatus& node) {
           {"replica_bytes", usage.capacity.used_bytes},
           {"replica_limit_bytes", usage.capacity.limit_bytes},
           {"sent_bytes", usage.sent_bytes},
+          {"hedged_bytes", usage.hedged_bytes},
           {"received_bytes", usage.received_bytes},
           {"disk_written_bytes", usage.disk_written_bytes},
           {"disk_read_bytes", usage.disk_read_bytes},
