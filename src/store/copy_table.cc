@@ -117,7 +117,9 @@ void CopyTable::PromoteToReplica(StoredCopy& copy) {
 void CopyTable::DemoteToCache(StoredCopy& copy) {
   if (!copy.is_in_store || copy.is_cache) return;
   RemoveFromBacklog(copy);
-  SubtractFromStream(copy.GetDescriptor());
+  SubtractFromStream(copy);
+  copy.missing_replica_count = 0;
+  copy.is_put = false;
   copy.is_cache = true;
   copy.access_time = loop_.GetTime();
   cache_copies_.push_back(copy);
