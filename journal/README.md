@@ -128,6 +128,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 
 ## Tests and reviews
 
+- [Continuous integration in a third of the time](continuous-integration.md)
 - [Seeded simulation](simulation.md)
 - [A week of failures in one run](soak.md)
 - [Checking the promises from outside](independent-check.md)

@@ -132,7 +132,7 @@ def main() -> int:
     parser.add_argument("-j", "--jobs", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
     os.chdir(ROOT)
-    os.nice(15)
+    os.nice(19)
 
     tracked = (
         ["diff", "--name-only", "--merge-base", arguments.since]

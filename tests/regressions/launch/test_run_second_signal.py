@@ -20,10 +20,12 @@ def check_signals_end_the_stage(cluster, signal_number, signal_count):
             supervisor.send_signal(signal_number)
             time.sleep(0.005)
         exit_code = supervisor.wait(30)
-    time.sleep(3)
-    if is_running := is_process_running(rank_pid):
-        os.kill(rank_pid, signal.SIGKILL)
-    assert not is_running, f"the rank still runs after `rostrum run` exited with {exit_code}"
+    try:
+        description = f"the rank to end after `rostrum run` exited with {exit_code}"
+        wait_until(lambda: not is_process_running(rank_pid), 30, description)
+    finally:
+        if is_process_running(rank_pid):
+            os.kill(rank_pid, signal.SIGKILL)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])

@@ -1,0 +1,47 @@
+# Continuous integration in a third of the time
+
+`.ci/run` took 40 minutes on 32 cores, so a change could be tested in full only rarely. It ran its steps one after another, compiled `src` four
+times with one process per source, and ran the cluster tests with 8 workers, which kept about three cores busy. All CPU work together was
+about 18 minutes, so parallelism alone could not reach 15.
+
+## CPU time
+
+The figures are single runs on a machine with a load of 20 to 200. Under that load, the same compiler process took up to 1.5 times its idle CPU time.
+
+| Step | Before (CPU-s) | After (CPU-s) | Change |
+| --- | --- | --- | --- |
+| Release build | 4,700 | 2,270, before the tests' -O1 | Batches of 10 sources, or 5 tests, within a directory |
+| ASan build | about 8,400 (estimated) | 3,400 | Batches, and only the test programs |
+| TSan build | about 4,700 (estimated) | 1,620 | The same |
+| Linters | about 10,000 (from 13 s a source, 25 s a test) | 4,020 | One translation unit per directory |
+| Wheel | about 3,000 (estimated) | 60 | It has the options of the release build, so ccache has its objects |
+| C++ tests: release, ASan, TSan | | 130, 950, 1,890 | The simulations start first. The longest takes 225 s under TSan. |
+| Cluster tests | about 9,000 s of wall time in all | | 32 workers instead of 8, the slowest first |
+
+## What was tried
+
+| Option | Result | Decision |
+| --- | --- | --- |
+| CMake's unity builds | They name sources by absolute paths, so checkouts share no cache, and a new file shifts every later batch of the target. | `cmake/unity.cmake` |
+| -O1 for the tests' own code | One batch: 21.8 instead of 23.7 s in one pair of runs | Kept |
+| A precompiled header of the standard library, Boost and fmt | One batch, three pairs: 23.9, 21.4 and 24.9 s against 26.5, 21.3 and 26.5 s. It takes 7 s and 150 MB per build. A single source had gained 1.6 times, but a batch already parses the headers only once. | Rejected: 5% does not pay for a second way to miss the cache |
+| A larger heap for g++'s garbage collector, and huge pages for clang-tidy | No gain | Rejected |
+| Linting only batches | Five checks ignore or misjudge an included source, and a batch hides a missing include. | Each source is also parsed alone, with those checks: 3 s each, half of the linters' time |
+| A precompiled header for that pass | 4.6 instead of 3.2 s, since clang-tidy deserializes all of it | Rejected |
+| mold for the fuzzers | It lacks `-z start-stop-gc`, so the link fails. | They use the default linker |
+
+## Flakes
+
+With 16 workers, a load of up to 200, and the tests' filesystem frozen for 2 s about every 15 s, 13 of 1,632 tests failed for reasons of timing. By then
+`put_until_backpressure` and 20 other puts had been converted.
+
+| Count | Cause | Fix |
+| --- | --- | --- |
+| 11 | A put with a timeout of a few seconds, which was meant to end with backpressure, had an unknown outcome. | `put_unless_full` repeats it with the same `sequence`. Tests that are not about disks use tmpfs. |
+| 1 | A put with lineage took replicas because a shard answered late, as documented. | The helper retires that version and puts another. |
+| 1 | A frozen node got SIGHUP. The shell that had started the run in the background exited, which orphaned its process group. | None: not a fault of the test or the product |
+
+Backpressure is not conclusive either, because stalled spill fills the RAM. `put_unless_full` therefore waits for a sync, and accepts only a second refusal.
+That costs one more timeout per fill.
+
+tmpfs is opt-in. As the default, it would silently take the disk from a new fault test.
