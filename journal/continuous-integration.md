@@ -23,7 +23,7 @@ The figures are single runs on a machine with a load of 20 to 200. Under that lo
 | Option | Result | Decision |
 | --- | --- | --- |
 | CMake's unity builds | They name sources by absolute paths, so checkouts share no cache, and a new file shifts every later batch of the target. | `cmake/unity.cmake` |
-| -O1 for the tests' own code | One batch: 21.8 instead of 23.7 s in one pair of runs | Kept |
+| -O1 for the tests' own code | One batch, three pairs: 24.5, 22.6 and 20.5 s against 26.9, 23.2 and 27.6 s. A first guess, from runs under different loads, was a third. | Kept |
 | A precompiled header of the standard library, Boost and fmt | One batch, three pairs: 23.9, 21.4 and 24.9 s against 26.5, 21.3 and 26.5 s. It takes 7 s and 150 MB per build. A single source had gained 1.6 times, but a batch already parses the headers only once. | Rejected: 5% does not pay for a second way to miss the cache |
 | A larger heap for g++'s garbage collector, and huge pages for clang-tidy | No gain | Rejected |
 | Linting only batches | Five checks ignore or misjudge an included source, and a batch hides a missing include. | Each source is also parsed alone, with those checks: 3 s each, half of the linters' time |
