@@ -7,6 +7,7 @@
 #include <array>
 
 #include "arguments.h"
+#include "client/memory/array_owners.h"
 
 namespace rostrum::python {
 namespace {
@@ -27,11 +28,11 @@ nb::object ExportText(const std::string& text) {
   return nb::steal(result);
 }
 
-nb::tuple ExportArray(const ArrayView& array, const Object& object) {
+nb::tuple ExportArray(const ArrayView& array, std::shared_ptr<const void> owner, bool is_writable) {
   const ByteView bytes(static_cast<const std::byte*>(array.data), array.GetByteCount());
   return nb::make_tuple(ExportText(array.name), ExportText(array.dtype), array.shape,
                         array.is_column_major,
-                        ExportedBuffer{bytes, object.owner, object.writable});
+                        ExportedBuffer{bytes, std::move(owner), is_writable});
 }
 
 }  // namespace
@@ -84,9 +85,14 @@ nb::object ExportPayload(const Object& object) {
   if (object.kind == PayloadKind::kBytes) {
     return nb::cast(ExportedBuffer{object.bytes, object.owner, object.writable});
   }
-  if (object.kind == PayloadKind::kArray) return ExportArray(object.arrays.front(), object);
+  if (object.kind == PayloadKind::kArray) {
+    return ExportArray(object.arrays.front(), object.owner, object.writable);
+  }
   nb::list arrays;
-  for (const ArrayView& array : object.arrays) arrays.append(ExportArray(array, object));
+  const std::vector<std::shared_ptr<const void>> owners = client::CreateArrayOwners(object);
+  for (size_t index = 0; index < owners.size(); ++index) {
+    arrays.append(ExportArray(object.arrays[index], owners[index], object.writable));
+  }
   return arrays;
 }
 

@@ -128,15 +128,15 @@ inline bool IsConnectionFailure(const Status& status, const Connection& connecti
 
 // Returns the arena memory of a reply whose `location` is shared. The memory owns the pin.
 template <typename Reply>
-Result<ObjectMemory> GetSharedMemory(const Received<Reply>& reply, ArenaAccess access) {
+Result<ObjectMemory> GetSharedMemory(const Received<Reply>& reply, ArenaAccess access,
+                                     PageRetention retention = PageRetention::kBounded) {
   const auto& location = std::get<session::SharedLocation>(reply.message.location);
   ArenaMapping* arena = reply.connection->arena();
   if (arena == nullptr) {
     return Status(ErrorCode::kUnavailable, "the node sent an arena location over TCP");
   }
-  Result<ObjectMemory> memory = arena->GetMemory(reply.message.object, location.extents, access);
-  if (memory.ok()) memory->SetOwner(reply.pins.at(location.pin));
-  return memory;
+  return arena->GetMemory(reply.message.object, location.extents, access,
+                          reply.pins.at(location.pin), retention);
 }
 
 }  // namespace rostrum::client

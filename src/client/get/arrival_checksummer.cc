@@ -59,7 +59,8 @@ Status ArrivalChecksummer::ChecksumReadyChunks(ObjectId object, CallContext& cal
   if (location == nullptr || ready_count > descriptor.GetChunkCount()) {
     return {ErrorCode::kUnavailable, "the reply to OpenArrival is malformed"};
   }
-  const Result<ObjectMemory> memory = GetSharedMemory(*reply, ArenaAccess::kReadOnly);
+  const Result<ObjectMemory> memory =
+      GetSharedMemory(*reply, ArenaAccess::kReadOnly, PageRetention::kUntilIdle);
   ROSTRUM_RETURN_IF_ERROR(memory);
 
   Arrival arrival{object, location->allocation, RemoveArrival(object, location->allocation)};

@@ -190,7 +190,7 @@ std::optional<MemoryRegion> ObjectSource::MapView() const {
   const uint64_t size = reply_.message.object.size;
   const Pin& pin = reply_.pins.at(location->pin);
   if (const MutableByteView bytes = memory_->FindContiguousRange(0, size); !bytes.empty()) {
-    return MemoryRegion{bytes, pin};
+    return MemoryRegion{bytes, memory_->owner()};
   }
   // At the process's limit of mappings, the caller gets a copy.
   const Result<MemoryRegion> region = ReserveAddressSpace(size);

@@ -6,15 +6,38 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "base/memory_advice.h"
 
 namespace rostrum::client {
+namespace {
 
-void PopulateSharedPages(MutableByteView range) {
-  // Read faults map 16 pages at a time, and shared memory needs no second fault for a write. The
-  // advice fails before Linux 5.14, where the pages are faulted in on first access.
-  madvise(range.data(), range.size(), kAdvicePopulateRead);
-}
+// Lives as long as any ObjectMemory or view of its extents.
+class ExtentUse {
+ public:
+  ExtentUse(std::shared_ptr<ResidentMapping> mapping, std::span<const Extent> extents,
+            std::shared_ptr<const void> pin, PageRetention retention)
+      : mapping_(std::move(mapping)),
+        extents_(extents.begin(), extents.end()),
+        pin_(std::move(pin)),
+        retention_(retention) {
+    mapping_->BeginUse(extents_);
+    if (retention_ == PageRetention::kBounded) mapping_->LimitIdleBlocks();
+  }
+  ExtentUse(const ExtentUse&) = delete;
+  ExtentUse& operator=(const ExtentUse&) = delete;
+  ~ExtentUse() {
+    pin_.reset();
+    mapping_->EndUse(extents_);
+    if (retention_ == PageRetention::kBounded) mapping_->LimitIdleBlocks();
+  }
+
+ private:
+  std::shared_ptr<ResidentMapping> mapping_;
+  std::vector<Extent> extents_;
+  std::shared_ptr<const void> pin_;
+  PageRetention retention_;
+};
+
+}  // namespace
 
 Result<std::unique_ptr<ArenaMapping>> ArenaMapping::Create(FileDescriptor arena) {
   struct stat file_status {};
@@ -26,25 +49,26 @@ Result<std::unique_ptr<ArenaMapping>> ArenaMapping::Create(FileDescriptor arena)
     if (!region.ok()) return Status(ErrorCode::kBackpressure, region.status().message());
     ROSTRUM_RETURN_IF_ERROR(mapping->MapExtents({&whole_arena, 1}, access, region->bytes));
     madvise(region->bytes.data(), whole_arena.length, MADV_DONTDUMP);
-    mapping->GetWholeMapping(access) = {
-        std::move(*region),
-        std::vector<std::atomic<bool>>(DivideRoundingUp(whole_arena.length, kHugePageBytes))};
+    mapping->GetWholeMapping(access) = std::make_shared<ResidentMapping>(std::move(*region));
   }
   return mapping;
 }
 
 Result<ObjectMemory> ArenaMapping::GetMemory(const ObjectDescriptor& object,
-                                             std::span<const Extent> extents, ArenaAccess access) {
-  WholeMapping& mapping = GetWholeMapping(access);
-  const MutableByteView arena = mapping.region.bytes;
+                                             std::span<const Extent> extents, ArenaAccess access,
+                                             std::shared_ptr<const void> pin,
+                                             PageRetention retention) {
+  const std::shared_ptr<ResidentMapping>& mapping = GetWholeMapping(access);
+  const MutableByteView arena = mapping->bytes();
   ObjectMemory memory;
+  size_t extent_count = 0;
   uint64_t offset = 0;
   for (const Extent& extent : extents) {
     if (extent.offset > arena.size() || extent.length > arena.size() - extent.offset ||
         offset % object.chunk_size != 0) {
       break;
     }
-    mapping.PopulatePageTables(extent);
+    ++extent_count;
     const uint64_t length = std::min(extent.length, object.size - offset);
     memory.AddSegment(offset, StridedArray(arena.subspan(extent.offset, length)));
     offset += length;
@@ -53,7 +77,14 @@ Result<ObjectMemory> ArenaMapping::GetMemory(const ObjectDescriptor& object,
     return MakeError(ErrorCode::kUnavailable, "the node's extents hold {} of the {} bytes of {:?}",
                      offset, object.size, object.name);
   }
+  memory.SetOwner(
+      std::make_shared<ExtentUse>(mapping, extents.first(extent_count), std::move(pin), retention));
   return memory;
+}
+
+void ArenaMapping::UnmapWritablePages(std::span<const Extent> extents) {
+  read_write_->EndUse(extents);
+  read_write_->LimitIdleBlocks();
 }
 
 Status ArenaMapping::MapExtents(std::span<const Extent> extents, ArenaAccess access,
@@ -70,15 +101,6 @@ Status ArenaMapping::MapExtents(std::span<const Extent> extents, ArenaAccess acc
     range = range.subspan(length);
   }
   return {};
-}
-
-void ArenaMapping::WholeMapping::PopulatePageTables(const Extent& extent) {
-  const uint64_t end_index = DivideRoundingUp(extent.offset + extent.length, kHugePageBytes);
-  for (uint64_t index = extent.offset / kHugePageBytes; index < end_index; ++index) {
-    if (is_populated[index].exchange(true, std::memory_order_relaxed)) continue;
-    const MutableByteView tail = region.bytes.subspan(index * kHugePageBytes);
-    PopulateSharedPages(tail.first(std::min<uint64_t>(kHugePageBytes, tail.size())));
-  }
 }
 
 }  // namespace rostrum::client

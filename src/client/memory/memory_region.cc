@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "base/tuning.h"
+#include "client/memory/idle_cleanup.h"
 #include "client/memory/object_encoding.h"
 
 namespace rostrum::client {
@@ -15,11 +16,22 @@ namespace {
 
 // The private region that the process released last. Reusing it saves faulting in and zeroing new
 // pages, which takes longer than the copy into them. It has no mutex, so a fork needs no handler.
-std::atomic<MemoryRegion*> spare_region = nullptr;
+class SpareRegion final : public IdleCleanup {
+ public:
+  static SpareRegion& GetInstance() {
+    static const auto* const kInstance = new std::shared_ptr(std::make_shared<SpareRegion>());
+    return **kInstance;
+  }
 
-std::unique_ptr<MemoryRegion> ExchangeSpareRegion(std::unique_ptr<MemoryRegion> region) {
-  return std::unique_ptr<MemoryRegion>(spare_region.exchange(region.release()));
-}
+  std::unique_ptr<MemoryRegion> Exchange(std::unique_ptr<MemoryRegion> region) {
+    return std::unique_ptr<MemoryRegion>(region_.exchange(region.release()));
+  }
+
+ private:
+  void CleanUp() override { Exchange(nullptr); }
+
+  std::atomic<MemoryRegion*> region_ = nullptr;
+};
 
 void ReleasePrivateRegion(MemoryRegion* released_region) {
   // The spare region counts as resident until the kernel needs its pages.
@@ -31,7 +43,8 @@ void ReleasePrivateRegion(MemoryRegion* released_region) {
   const MutableByteView bytes = region->bytes;
   if (bytes.size() > kMaxSpareBytes) return;
   if (bytes.size() < kMinReclaimableBytes || madvise(bytes.data(), bytes.size(), MADV_FREE) == 0) {
-    ExchangeSpareRegion(std::move(region));
+    SpareRegion::GetInstance().Exchange(std::move(region));
+    SpareRegion::GetInstance().ScheduleCleanup();
   }
 }
 
@@ -59,6 +72,15 @@ Status MapAnonymousPages(MutableByteView range) {
   return {};
 }
 
+void DiscardPages(ByteView range) {
+  const auto page_size = static_cast<uintptr_t>(sysconf(_SC_PAGESIZE));
+  const auto address = reinterpret_cast<uintptr_t>(range.data());
+  const uintptr_t padding_size = AlignUp(address, page_size) - address;
+  if (range.size() < padding_size + page_size) return;
+  madvise(const_cast<std::byte*>(range.data()) + padding_size,
+          (range.size() - padding_size) / page_size * page_size, MADV_DONTNEED);
+}
+
 Result<MemoryRegion> AllocatePrivateMemory(uint64_t size) {
   if (size < kHugePageBytes) {
     void* data = std::aligned_alloc(kArrayAlignment, AlignUp(size + 1, kArrayAlignment));
@@ -66,7 +88,7 @@ Result<MemoryRegion> AllocatePrivateMemory(uint64_t size) {
     return MemoryRegion{{static_cast<std::byte*>(data), size}, {data, std::free}};
   }
   const uint64_t capacity = AlignUp(size, kHugePageBytes);
-  std::unique_ptr<MemoryRegion> region = ExchangeSpareRegion(nullptr);
+  std::unique_ptr<MemoryRegion> region = SpareRegion::GetInstance().Exchange(nullptr);
   if (!region || region->bytes.size() < capacity ||
       region->bytes.size() > capacity + capacity / 4) {
     region.reset();

@@ -24,6 +24,9 @@ Result<MemoryRegion> ReserveAddressSpace(uint64_t size);
 // Replaces the pages of `range` with private, writable pages of zeros.
 Status MapAnonymousPages(MutableByteView range);
 
+// Removes the pages that lie wholly in `range` from the resident set. Private pages become zero.
+void DiscardPages(ByteView range);
+
 // Returns uninitialized private memory that is aligned for any array.
 Result<MemoryRegion> AllocatePrivateMemory(uint64_t size);
 

@@ -22,6 +22,7 @@ class ObjectMemory {
   void AddSegment(uint64_t offset, StridedArray array);
   // Keeps `owner` alive as long as any copy of this object.
   void SetOwner(std::shared_ptr<const void> owner) { owner_ = std::move(owner); }
+  const std::shared_ptr<const void>& owner() const { return owner_; }
 
   bool IsEmpty() const { return segments_.empty(); }
   // Returns how many chunks of `object` one Read or Write should cover. It exceeds 1 if a segment

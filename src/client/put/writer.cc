@@ -43,7 +43,9 @@ class Writer::Impl {
     }
     ROSTRUM_RETURN_IF_ERROR(detach_status);
     put->EnterOrder();
-    return put->Finish(call);
+    Result<VersionInfo> info = put->Finish(call);
+    if (shared_copy_) shared_copy_->connection->arena()->UnmapWritablePages(shared_copy_->extents);
+    return info;
   }
 
   void Abort() {
@@ -69,6 +71,7 @@ class Writer::Impl {
                     reservation.shared_memory().value()};
     ROSTRUM_RETURN_IF_ERROR(copy.connection->arena()->MapExtents(
         copy.extents, client::ArenaAccess::kReadWrite, region_.bytes));
+    copy.connection->arena()->UnmapWritablePages(copy.extents);
     client::PopulateSharedPages(region_.bytes);
     put_->SetSource(copy.pinned_memory);
     const std::lock_guard lock(mutex_);
