@@ -6,6 +6,7 @@
 
 #include "acknowledgements.h"
 #include "arguments.h"
+#include "batches.h"
 #include "blocking_call.h"
 #include "buffers.h"
 #include "client/binding_support.h"
@@ -387,6 +388,7 @@ NB_MODULE(_native, module) {
   rostrum::python::BindExportedBuffer(module);
   rostrum::python::BindClient(module);
   rostrum::python::BindHandles(module);
+  rostrum::python::BindBatches(module);
   rostrum::python::BindDlpackImport(module);
   rostrum::python::BindSampleQueue(module);
   rostrum::python::BindAcknowledgements(module);
