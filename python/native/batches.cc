@@ -8,6 +8,7 @@
 #include <map>
 
 #include "buffers.h"
+#include "client/memory/array_owners.h"
 #include "conversions.h"
 
 namespace rostrum::python {
@@ -50,10 +51,14 @@ class BatchExporter {
       RecordDtypes(object, data);
       return data;
     }
-    if (object.kind == PayloadKind::kArray) return ExportArray(object.arrays.front(), object);
+    if (object.kind == PayloadKind::kArray) {
+      return ExportArray(object.arrays.front(), object.owner, object.writable);
+    }
     nb::dict arrays;
-    for (const ArrayView& array : object.arrays) {
-      arrays[names_.at(array.name)] = ExportArray(array, object);
+    const std::vector<std::shared_ptr<const void>> owners = client::CreateArrayOwners(object);
+    for (size_t index = 0; index < owners.size(); ++index) {
+      const ArrayView& array = object.arrays[index];
+      arrays[names_.at(array.name)] = ExportArray(array, owners[index], object.writable);
     }
     return arrays;
   }
@@ -81,10 +86,11 @@ class BatchExporter {
     }
   }
 
-  nb::object ExportArray(const ArrayView& array, const Object& object) {
+  nb::object ExportArray(const ArrayView& array, std::shared_ptr<const void> owner,
+                         bool is_writable) {
     const ByteView bytes(static_cast<const std::byte*>(array.data), array.GetByteCount());
     return ndarray_class_(array.shape, dtypes_.at({array.dtype, array.item_size}),
-                          ExportedBuffer{bytes, object.owner, object.writable});
+                          ExportedBuffer{bytes, std::move(owner), is_writable});
   }
 
   const nb::module_ objects_ = nb::module_::import_("rostrum.objects");

@@ -140,15 +140,6 @@ nb::tuple Get(ClientHandle& client, nb::handle name, nb::handle selector, nb::ha
   return output ? nb::make_tuple(ExportInfo(object.info), nb::none()) : ExportObject(object);
 }
 
-nb::tuple GetSample(ClientHandle& handle, nb::handle name, nb::handle selector, nb::handle epoch,
-                    nb::handle timeout) {
-  const GetOptions options{.selector = ToSelector(selector),
-                           .copy = true,
-                           .epoch = ToOptionalNumber<uint64_t>("epoch", epoch)};
-  return ExportObject(
-      CallMethod(handle, &client::GetSample, timeout, ToText("name", name), options));
-}
-
 nb::tuple Stat(ClientHandle& client, nb::handle name, nb::handle selector, nb::handle timeout) {
   return ExportInfo(
       CallMethod(client, &Client::Stat, timeout, ToText("name", name), ToSelector(selector)));
@@ -332,7 +323,6 @@ void BindClient(nb::module_& module) {
   DefineMethod(client, "put_async", PutAsync);
   DefineMethod(client, "allocate", Allocate);
   DefineMethod(client, "get", Get);
-  DefineMethod(client, "get_sample", GetSample);
   DefineMethod(client, "stat", Stat);
   DefineMethod(client, "list", List);
   DefineMethod(client, "subscribe", Subscribe);

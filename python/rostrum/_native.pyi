@@ -136,9 +136,6 @@ class Client:
         timeout: _Timeout,
         /,
     ) -> tuple[Info, Payload]: ...  # With `out`, the payload is None.
-    def get_sample(
-        self, name: str, selector: _Selector, epoch: int | None, timeout: _Timeout, /
-    ) -> tuple[Info, Payload]: ...
     def stat(self, name: str, selector: _Selector, timeout: _Timeout, /) -> Info: ...
     def list(self, pattern: str, /) -> NameIterator: ...
     def subscribe(

@@ -10,6 +10,8 @@ from typing import Any, TypeVar
 
 import torch.distributed
 
+from rostrum.errors import Error
+
 _Value = TypeVar("_Value")
 
 
@@ -33,6 +35,12 @@ def _duplicate_group(world: Any) -> Any:
         backend = world._get_backend(device_types[0]) if device_types else world
         options["timeout"] = backend.options._timeout
     return torch.distributed.new_group(**options)
+
+
+def describe_rank_failure(error: Exception) -> Error:
+    """Return what the other ranks raise. `error` itself may not be picklable."""
+    error_type = type(error) if isinstance(error, Error) else Error
+    return error_type(f"another rank failed: {error!r}")
 
 
 class RankGroup:

@@ -1,22 +1,23 @@
-"""The part of a dataset that DataLoader workers receive. It has no mutable state."""
+"""The part of a dataset that DataLoader workers receive."""
 
 from __future__ import annotations
 
 import dataclasses
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch.utils.data
 
 from rostrum._arrays import find_extension_name
-from rostrum._payload import decode_payload
 from rostrum._sample_ledger import SampleKey
 from rostrum._training_state import convert_to_tensor
 from rostrum.client import Client
 from rostrum.errors import Error, LostError, NotFoundError, RetiredError
-from rostrum.objects import DEFAULT_TIMEOUT, Object, decode_info_fields
+from rostrum.objects import Object
+
+_MAX_READ_BYTES = 64 * 2**20
 
 
 def get_arrays(version: Object) -> Any:
@@ -24,26 +25,42 @@ def get_arrays(version: Object) -> Any:
 
     def convert_array(data: Any) -> Any:
         array = np.asarray(data)
-        return convert_to_tensor(array) if find_extension_name(array.dtype) else array
+        is_builtin = array.dtype.isbuiltin == 1
+        return (
+            array
+            if is_builtin or not find_extension_name(array.dtype)
+            else convert_to_tensor(array)
+        )
 
     if isinstance(version.data, dict):
         return {name: convert_array(array) for name, array in version.data.items()}
     return convert_array(version.data)
 
 
-def read_versions(client: Client, keys: list[SampleKey]) -> list[Object | Error]:
-    """Return each key's version, or the error of its read."""
+class VersionReader:
+    """Reads small versions together, and large ones only as the transform consumes them."""
 
-    def read_version(name: str, version: int, map_epoch: int) -> Object | Error:
-        try:
-            info, payload = client._native.get_sample(
-                name, (version, None, None), map_epoch, DEFAULT_TIMEOUT
+    def __init__(self, client: Client, max_size: int | None = None) -> None:
+        """Without `max_size`, each read expects the sizes of the previous one."""
+        self._client = client
+        self._is_size_known = max_size is not None
+        self._max_size = _MAX_READ_BYTES if max_size is None else max_size
+
+    def read(self, keys: list[tuple[str, int]], map_epoch: int) -> Iterator[Object | Error]:
+        """Yield each key's version, or the error of its read."""
+        start = 0
+        while start < len(keys):
+            stop = start + max(_MAX_READ_BYTES // max(self._max_size, 1), 1)
+            versions = self._client.get_many(
+                keys[start:stop], return_errors=True, epoch=map_epoch, extend_timeout=True
             )
-        except (LostError, NotFoundError, RetiredError) as error:
-            return error
-        return Object(*decode_info_fields(info), decode_payload(payload))
-
-    return [read_version(*key) for key in keys]
+            if not self._is_size_known:
+                sizes = (version.size for version in versions if isinstance(version, Object))
+                self._max_size = max(sizes, default=self._max_size)
+            versions.reverse()
+            while versions:
+                yield versions.pop()
+            start = stop
 
 
 class BatchRequest(NamedTuple):
@@ -63,7 +80,7 @@ class LoadedBatch(NamedTuple):
 class BatchReader:
     """A map-style dataset whose index is a BatchRequest."""
 
-    client: Client
+    reader: VersionReader
     transform: Callable[[Object], Any]
     collate: Callable[[list[Any]], Any]
     skip_lost: bool
@@ -76,7 +93,9 @@ class BatchReader:
             random.seed(request.seed)
             np.random.seed(request.seed % 2**32)
         samples, lost_indexes, omitted_indexes = [], [], []
-        for index, version in enumerate(read_versions(self.client, request.keys)):
+        keys = [key[:2] for key in request.keys]
+        map_epoch = min((key[2] for key in request.keys), default=0)
+        for index, version in enumerate(self.reader.read(keys, map_epoch)):
             if isinstance(version, LostError) and self.skip_lost:
                 lost_indexes.append(index)
             elif isinstance(version, NotFoundError | RetiredError):

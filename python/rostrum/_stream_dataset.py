@@ -15,10 +15,10 @@ from typing import Any, NamedTuple, SupportsIndex
 
 import torch.utils.data
 
-from rostrum._rank_group import RankGroup
+from rostrum._rank_group import RankGroup, describe_rank_failure
 from rostrum._round_planner import RankReport, RoundPlanner, is_in_backlog
 from rostrum._sample_ledger import SampleKey, SampleLedger
-from rostrum._sample_reader import BatchReader, BatchRequest, LoadedBatch, get_arrays
+from rostrum._sample_reader import BatchReader, BatchRequest, LoadedBatch, VersionReader, get_arrays
 from rostrum.client import Client
 from rostrum.errors import Error, InvalidArgumentError
 from rostrum.objects import Object
@@ -254,8 +254,7 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
                 if self._handle_rollback() or self._ledger.has_late_keys():
                     outcome = _LoadOutcome.OBSOLETE_PLAN
             except Exception as error:
-                error_type = type(error) if isinstance(error, Error) else Error
-                self._ranks.gather_values(error_type(f"another rank failed: {error!r}"))
+                self._ranks.gather_values(describe_rank_failure(error))
                 raise
             outcomes = self._gather_outcomes(outcome)
             if _LoadOutcome.OBSOLETE_PLAN in outcomes:
@@ -332,7 +331,7 @@ class BatchLoader:
     def _create_loader(self) -> Any:
         dataset, options = self.dataset, self._options
         reader = BatchReader(
-            dataset._client,
+            VersionReader(dataset._client),
             dataset._transform,
             options.collate,
             dataset._skip_lost,

@@ -18,8 +18,4 @@ Client RecreateClient(const ConnectOptions& options, uint64_t space_id);
 // The part of Client::Close that waits until no version relies on the client's recipe workers.
 Status StopWorkers(Client& client, const CallOptions& call);
 
-// Like Client::Get, but a TCP transfer continues past the timeout while it makes progress.
-Result<Object> GetSample(Client& client, std::string_view name, const GetOptions& options,
-                         const CallOptions& call);
-
 }  // namespace rostrum::client

@@ -241,13 +241,6 @@ Result<std::vector<Result<Object>>> Client::GetMany(std::span<const VersionKey> 
   return client::GetObjects(*impl_->GetSession(), keys, options, context);
 }
 
-Result<Object> client::GetSample(Client& client, std::string_view name, const GetOptions& options,
-                                 const CallOptions& call) {
-  CallContext context(call);
-  context.ExemptTransfers();
-  return ValidateAndGet(NameStateAccess::GetImpl(client), name, options, context);
-}
-
 Result<VersionInfo> Client::Stat(std::string_view name, const VersionSelector& selector,
                                  const CallOptions& call) {
   ROSTRUM_RETURN_IF_ERROR(ValidateName(name));

@@ -69,6 +69,7 @@ for size, count in [(20_000_000, 5), (500_000, 100)]:
     client.put("data/0", arrays)
     for copy in (True, False):
         kept_arrays = [client.get("data/0", copy=copy).data["id"] for _ in range(count)]
+        kept_arrays += [version.data["id"] for version in client.get_many(["data/0"] * count, copy)]
         wait_until_growth_is_below(20)
         assert all(np.array_equal(array, arrays["id"]) for array in kept_arrays)
 """,

@@ -122,3 +122,11 @@ def test_lightning_trains_each_sample_once_on_two_ranks(training):
     samples = training.list_trained_samples()
     assert len(samples) == 40
     training.check_committed_samples(samples)
+
+
+def test_version_dataset_trains_each_selected_sample_in_each_epoch(training):
+    training.run_example(get_example("VersionDataset"), rank_count=2)
+    versions = [version for version in range(1, 41) if version % 5]
+    expected_samples = list_features(training.client, "reduced/0", versions)
+    assert sorted(training.list_trained_samples()) == sorted(expected_samples * 2)
+    training.check_committed_samples([])

@@ -101,7 +101,7 @@ def test_ranks_stay_in_step_without_rolled_back_samples(shared_cluster, stream):
     assert set(list_samples(batches[1:] for batches in ranks)) == set(range(100, 104))
 
 
-@pytest.mark.parametrize("case", ["TensorTest", "DatasetTest"])
+@pytest.mark.parametrize("case", ["TensorTest", "DatasetTest", "VersionDatasetTest"])
 def test_single_process_cases(shared_cluster, case):
     require_modules("rostrum, torch")
     program = Path(__file__).parent / "programs/torch_cases.py"

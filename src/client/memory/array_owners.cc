@@ -24,12 +24,6 @@ struct ReleasedArray {
 // next get then reuses the memory as it is.
 class ReleasedArrayStack final : public IdleCleanup {
  public:
-  static ReleasedArrayStack& GetInstance() {
-    static const auto* const kInstance =
-        new std::shared_ptr(std::make_shared<ReleasedArrayStack>());
-    return **kInstance;
-  }
-
   void Push(std::unique_ptr<ReleasedArray> array) {
     ReleasedArray* const node = array.release();
     while (!head_.compare_exchange_weak(node->next, node)) {
@@ -53,7 +47,7 @@ class ReleasedArrayStack final : public IdleCleanup {
 }  // namespace
 
 std::vector<std::shared_ptr<const void>> CreateArrayOwners(const Object& object) {
-  ReleasedArrayStack::GetInstance().CleanUp();
+  GetProcessCleanup<ReleasedArrayStack>().CleanUp();
   std::vector<std::shared_ptr<const void>> owners;
   const auto owner = std::make_shared<const SharedOwner>(object.owner);
   for (const ArrayView& array : object.arrays) {
@@ -66,7 +60,7 @@ std::vector<std::shared_ptr<const void>> CreateArrayOwners(const Object& object)
       std::unique_ptr<ReleasedArray> released_array(pointer);
       owner.reset();
       if (released_array->owner.expired()) return;
-      ReleasedArrayStack::GetInstance().Push(std::move(released_array));
+      GetProcessCleanup<ReleasedArrayStack>().Push(std::move(released_array));
     });
   }
   return owners;

@@ -27,4 +27,11 @@ class IdleCleanup : public std::enable_shared_from_this<IdleCleanup> {
   std::atomic<uint64_t> thread_generation_ = 0;  // Of the process in which the thread runs, or 0.
 };
 
+// Returns the process's instance, which is never destroyed, because its thread can outlive main.
+template <typename Cleanup>
+Cleanup& GetProcessCleanup() {
+  static const auto* const kInstance = new std::shared_ptr(std::make_shared<Cleanup>());
+  return **kInstance;
+}
+
 }  // namespace rostrum::client

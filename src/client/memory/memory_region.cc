@@ -1,5 +1,6 @@
 #include "client/memory/memory_region.h"
 
+#include <malloc.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -18,11 +19,6 @@ namespace {
 // pages, which takes longer than the copy into them. It has no mutex, so a fork needs no handler.
 class SpareRegion final : public IdleCleanup {
  public:
-  static SpareRegion& GetInstance() {
-    static const auto* const kInstance = new std::shared_ptr(std::make_shared<SpareRegion>());
-    return **kInstance;
-  }
-
   std::unique_ptr<MemoryRegion> Exchange(std::unique_ptr<MemoryRegion> region) {
     return std::unique_ptr<MemoryRegion>(region_.exchange(region.release()));
   }
@@ -31,6 +27,29 @@ class SpareRegion final : public IdleCleanup {
   void CleanUp() override { Exchange(nullptr); }
 
   std::atomic<MemoryRegion*> region_ = nullptr;
+};
+
+// glibc keeps freed memory resident while any later allocation is alive.
+class HeapTrimmer final : public IdleCleanup {
+ public:
+  void RecordAllocation(uint64_t size) {
+    const uint64_t byte_count = byte_count_ += size;
+    if (byte_count > peak_byte_count_) peak_byte_count_ = byte_count;
+  }
+
+  void RecordRelease(uint64_t size) {
+    constexpr uint64_t kMinTrimmedBytes = 16 * kMiB;
+    if ((byte_count_ -= size) + kMinTrimmedBytes < peak_byte_count_) ScheduleCleanup();
+  }
+
+ private:
+  void CleanUp() override {
+    peak_byte_count_ = byte_count_.load();
+    malloc_trim(0);
+  }
+
+  std::atomic<uint64_t> byte_count_ = 0;
+  std::atomic<uint64_t> peak_byte_count_ = 0;  // Since the last trim.
 };
 
 void ReleasePrivateRegion(MemoryRegion* released_region) {
@@ -43,8 +62,8 @@ void ReleasePrivateRegion(MemoryRegion* released_region) {
   const MutableByteView bytes = region->bytes;
   if (bytes.size() > kMaxSpareBytes) return;
   if (bytes.size() < kMinReclaimableBytes || madvise(bytes.data(), bytes.size(), MADV_FREE) == 0) {
-    SpareRegion::GetInstance().Exchange(std::move(region));
-    SpareRegion::GetInstance().ScheduleCleanup();
+    GetProcessCleanup<SpareRegion>().Exchange(std::move(region));
+    GetProcessCleanup<SpareRegion>().ScheduleCleanup();
   }
 }
 
@@ -85,10 +104,15 @@ Result<MemoryRegion> AllocatePrivateMemory(uint64_t size) {
   if (size < kHugePageBytes) {
     void* data = std::aligned_alloc(kArrayAlignment, AlignUp(size + 1, kArrayAlignment));
     if (data == nullptr) return MakeSystemError(fmt::format("allocate {} bytes", size));
-    return MemoryRegion{{static_cast<std::byte*>(data), size}, {data, std::free}};
+    GetProcessCleanup<HeapTrimmer>().RecordAllocation(size);
+    const auto release = [size](void* pointer) {
+      std::free(pointer);
+      GetProcessCleanup<HeapTrimmer>().RecordRelease(size);
+    };
+    return MemoryRegion{{static_cast<std::byte*>(data), size}, {data, release}};
   }
   const uint64_t capacity = AlignUp(size, kHugePageBytes);
-  std::unique_ptr<MemoryRegion> region = SpareRegion::GetInstance().Exchange(nullptr);
+  std::unique_ptr<MemoryRegion> region = GetProcessCleanup<SpareRegion>().Exchange(nullptr);
   if (!region || region->bytes.size() < capacity ||
       region->bytes.size() > capacity + capacity / 4) {
     region.reset();

@@ -14,10 +14,11 @@ from unittest import mock
 
 import numpy as np
 import torch
+from torch.utils.data import DataLoader
 
 import rostrum
 import rostrum.torch
-from rostrum.torch import StreamDataset
+from rostrum.torch import StreamDataset, VersionDataset
 
 
 class WrapperTensor(torch.Tensor):
@@ -506,6 +507,86 @@ class DatasetTest(ClientTestCase):
             draws = self.draw_in_training(8, **options)
             assert draws == self.draw_in_training(2, **options)
             assert len(set(draws)) == len(draws)
+
+
+class VersionDatasetTest(ClientTestCase):
+    def setUp(self):
+        super().setUp()
+        self.put_steps(range(20))
+
+    def put_steps(self, steps):
+        for step in steps:
+            attrs = {"split": "train" if step % 4 else "test"}
+            self.client.put(f"{self.name}/{step % 3}", {"x": np.full(2, step)}, step, attrs)
+
+    def create_dataset(self, transform=get_step, **options):
+        return VersionDataset(self.client, f"{self.name}/*", transform, **options)
+
+    def test_every_epoch_has_each_selected_version_once(self):
+        dataset = self.create_dataset(None, where=lambda info: info.attrs["split"] == "train")
+        for options in ({}, {"num_workers": 1, "multiprocessing_context": "spawn"}):
+            batches = [batch["x"] for batch in DataLoader(dataset, 4, shuffle=True, **options)]
+            assert sorted(torch.cat(batches).tolist()) == [[x, x] for x in range(20) if x % 4]
+
+    def test_batch_is_one_call(self):
+        dataset = self.create_dataset()
+        with mock.patch.object(self.client, "get_many", wraps=self.client.get_many) as get_many:
+            assert len(list(DataLoader(dataset, 8))) == get_many.call_count == 3
+
+    def test_large_samples_are_transformed_before_the_next_are_read(self):
+        for step in range(3):
+            self.client.put(f"{self.name}/large", bytes(1000), step=step)
+        with (
+            mock.patch("rostrum._sample_reader._MAX_READ_BYTES", 1500),
+            mock.patch.object(self.client, "get_many", wraps=self.client.get_many) as get_many,
+        ):
+            arguments = self.client, f"{self.name}/large"
+            options = {"transform": lambda _: get_many.call_count}
+            assert VersionDataset(*arguments, **options).__getitems__(range(3)) == [1, 2, 3]
+            batches = StreamDataset(*arguments, "training", **options).load_batches(3)
+            assert next(iter(batches))[1].tolist() == [4, 5, 6]
+
+    def test_random_split_divides_the_versions(self):
+        parts = torch.utils.data.random_split(self.create_dataset(), [15, 5])
+        steps = [torch.cat(list(DataLoader(part, 4))).tolist() for part in parts]
+        assert sorted(steps[0] + steps[1]) == list(range(20))
+
+    def test_refresh_appends_new_versions_and_removes_retired_ones(self):
+        dataset = self.create_dataset()
+        steps = list(dataset)
+        self.put_steps([22, 21])
+        assert list(dataset) == steps
+        dataset.refresh()
+        assert list(dataset) == [*steps, 21, 22]
+        name, version = dataset.get_key(3)
+        self.client.retire(name, version)
+        with self.assertRaisesRegex(rostrum.RetiredError, f'version {version} of "{name}"'):
+            list(DataLoader(dataset, 4, num_workers=1))
+        dataset.refresh()
+        assert list(dataset) == [*steps[:3], *steps[4:], 21, 22]
+
+    def test_recreated_stream_is_read_only_after_a_refresh(self):
+        dataset = self.create_dataset()
+        self.client.delete_stream(self.name)
+        self.put_steps([102])
+        with self.assertRaisesRegex(rostrum.Error, f'version 1 of "{self.name}/0"'):
+            dataset[0]
+        dataset.refresh()
+        assert list(dataset) == [102]
+
+    def test_dataset_can_begin_empty(self):
+        self.client.delete_stream(self.name)
+        dataset = self.create_dataset()
+        assert list(dataset) == dataset.__getitems__([]) == []
+        self.put_steps([1])
+        dataset.refresh()
+        assert dataset[-1] == dataset[torch.tensor(0)] == 1
+
+    def test_pickled_copy_cannot_refresh_without_its_filter(self):
+        copy = pickle.loads(pickle.dumps(self.create_dataset(where=lambda info: info.step == 7)))
+        with self.assertRaisesRegex(rostrum.InvalidArgumentError, "where"):
+            copy.refresh()
+        assert list(copy) == [7]
 
 
 if __name__ == "__main__":

@@ -180,3 +180,41 @@ print(json.dumps([[int(batch) for _, batch in batches] for _ in range(2)]))
     client.close_stream(stream)
     first, second = run_two_ranks(shared_cluster, script, stream=stream)
     assert [sorted(first[epoch] + second[epoch]) for epoch in range(2)] == [[1, 3, 5, 8]] * 2
+
+
+def test_ranks_share_a_version_dataset_and_its_errors(start_cluster):
+    script = """
+from torch.utils.data import DataLoader, DistributedSampler
+
+def select_version(info):
+    assert arguments["rank"] == 0 and info.step < 100
+    return info.step != 5
+
+def read_epoch():
+    return torch.cat(list(DataLoader(dataset, 2, sampler=DistributedSampler(dataset)))).tolist()
+
+dataset = VersionDataset(client, "data/*", get_step, where=select_version)
+dataset.refresh(torch.distributed.group.WORLD)
+results = []
+try:
+    dataset[2]
+except rostrum.LostError as error:
+    results.append('version 3 of "data/0"' in str(error))
+torch.distributed.barrier()
+resume_holder(3)
+if arguments["rank"] == 0:
+    client.reopen_stream("data")
+    client.put("data/0", b"", step=9)
+dataset.refresh()
+if arguments["rank"] == 0:
+    client.put("data/0", b"", step=100)
+try:
+    dataset.refresh()
+except (AssertionError, rostrum.Error):
+    results.append(read_epoch())
+print(json.dumps(results))
+"""
+    cluster, holder = start_with_lost_sample(start_cluster, 3)
+    first, second = run_two_ranks(cluster, RESUME_HOLDER + script, holder_pid=holder.pid)
+    assert first[0] and second[0]
+    assert sorted(first[1] + second[1]) == [1, 2, 3, 4, 6, 7, 8, 9]

@@ -19,7 +19,7 @@ def test_transfer_over_a_slow_link_ends_at_the_timeout(create_cluster, shape_net
             client.put("data", data, timeout=1)
     assert client.stat("data").version == 1
     # StreamDataset reads this way, because its callers cannot choose a timeout.
-    client._native.get_sample("data", (1, None, None), None, 5)
+    client.get_many([("data", 1)], timeout=5, extend_timeout=True)
 
 
 def test_connection_to_a_paused_holder_ends_at_the_timeout(start_cluster):
