@@ -105,6 +105,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Exits and signal handlers in the client](exit-and-signals.md)
 - [Which batches a commit acknowledges](prefetched-batches.md)
 - [The caller names the trained batches](explicit-batch-ids.md)
+- [A dataset's cost must not grow with its backlog](dataset-backlog.md)
+- [A client's resident set](client-resident-set.md)
 
 ## Launching (`launch`)
 

@@ -4,7 +4,8 @@ Found by an independent tester (a model). Clients said that the directory held n
 
 **Cause.** An empty file counts as missing, because it is empty for a moment on a filesystem without hard links.
 
-**Fix.** In an initialized space, the error names the file and its copy.
+**Fix.** In an initialized space, the error names the file and its copy. `create`, and every command in a space that was never initialized, still said
+that the directory held a space, or none; they now share one function that reads the file and names the cause.
 
 **Cost.** None.
 

@@ -143,6 +143,26 @@ Result<SpaceSettings> ReadSettings(const fs::path& path) {
   return MakeError(settings.code(), "{:?}: {}", path.string(), settings.status().message());
 }
 
+// An empty settings file has the code kNotFound before the space is initialized, because Create
+// leaves it empty for a moment on a filesystem without hard links.
+Result<SpaceSettings> ReadSpaceSettings(const fs::path& directory) {
+  const fs::path path = directory / kSettingsFile;
+  Result<SpaceSettings> settings = ReadSettings(path);
+  if (settings.code() != ErrorCode::kNotFound) return settings;
+  if (!CanOpenFile(path)) {
+    return MakeError(ErrorCode::kNotFound,
+                     "{:?} holds no space; run `rostrum up` or `rostrum create`",
+                     directory.string());
+  }
+  if (CanOpenFile(directory / kInitializedFile)) {
+    return MakeError(ErrorCode::kInvalidArgument, "{:?} is empty; copy {:?} over it", path.string(),
+                     (directory / kInitializedFile).string());
+  }
+  return MakeError(ErrorCode::kNotFound,
+                   "{:?} is empty; delete it, unless another command is creating the space",
+                   path.string());
+}
+
 Result<SpaceToken> ReadToken(const fs::path& path) {
   const Result<Bytes> text = ReadFile(path, kMaxFileBytes);
   ROSTRUM_RETURN_IF_ERROR(text);
@@ -214,6 +234,8 @@ Result<SpaceDirectory> SpaceDirectory::Create(const fs::path& path, const SpaceS
   }
   const Status status = CreateFileExclusively(path / kSettingsFile, FormatSettings(settings));
   if (status.code() == ErrorCode::kAlreadyExists) {
+    const Status cause = ReadSpaceSettings(path).status();
+    if (!cause.ok()) return Status(status.code(), cause.message());
     return MakeError(status.code(), "{:?} already holds a space", path.string());
   }
   ROSTRUM_RETURN_IF_ERROR(status);
@@ -226,15 +248,7 @@ Result<SpaceDirectory> SpaceDirectory::Open(const fs::path& path) {
     return MakeError(ErrorCode::kPermissionDenied, "this user may not read the token of space {:?}",
                      path.string());
   }
-  const Result<SpaceSettings> settings = ReadSettings(path / kSettingsFile);
-  if (settings.code() == ErrorCode::kNotFound) {
-    if (CanOpenFile(path / kSettingsFile) && CanOpenFile(path / kInitializedFile)) {
-      return MakeError(ErrorCode::kInvalidArgument, "{:?} is empty; copy {:?} over it",
-                       (path / kSettingsFile).string(), (path / kInitializedFile).string());
-    }
-    return MakeError(settings.code(), "{:?} holds no space; run `rostrum up` or `rostrum create`",
-                     path.string());
-  }
+  const Result<SpaceSettings> settings = ReadSpaceSettings(path);
   ROSTRUM_RETURN_IF_ERROR(settings);
   const Result<SpaceToken> token = ReadToken(path / kTokenFile);
   ROSTRUM_RETURN_IF_ERROR(token);

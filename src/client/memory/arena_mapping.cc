@@ -49,7 +49,8 @@ Result<std::unique_ptr<ArenaMapping>> ArenaMapping::Create(FileDescriptor arena)
     if (!region.ok()) return Status(ErrorCode::kBackpressure, region.status().message());
     ROSTRUM_RETURN_IF_ERROR(mapping->MapExtents({&whole_arena, 1}, access, region->bytes));
     madvise(region->bytes.data(), whole_arena.length, MADV_DONTDUMP);
-    mapping->GetWholeMapping(access) = std::make_shared<ResidentMapping>(std::move(*region));
+    mapping->GetWholeMapping(access) =
+        std::make_shared<ResidentMapping>(std::move(*region), access == ArenaAccess::kReadWrite);
   }
   return mapping;
 }

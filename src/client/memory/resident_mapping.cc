@@ -25,14 +25,15 @@ void PopulateSharedPages(MutableByteView range) {
   madvise(range.data(), range.size(), kAdvicePopulateRead);
 }
 
-ResidentMapping::ResidentMapping(MemoryRegion region)
+ResidentMapping::ResidentMapping(MemoryRegion region, bool is_writable)
     : region_(std::move(region)),
+      is_writable_(is_writable),
       idle_words_(DivideRoundingUp(region_.bytes.size(), kHugePageBytes * kBlocksPerWord)) {}
 
 void ResidentMapping::BeginUse(std::span<const Extent> extents) {
   for (const Extent& extent : extents) {
-    // A small object is not worth the entries of a whole block.
-    const bool should_populate = extent.length >= kHugePageBytes / 8;
+    // A write fault maps one page, but a read fault maps 16, in each thread that copies.
+    const bool should_populate = is_writable_ && extent.length >= kHugePageBytes / 8;
     for (uint64_t index = extent.offset / kHugePageBytes; index < GetEndBlockIndex(extent);
          ++index) {
       const uint64_t offset = index * kHugePageBytes;

@@ -20,7 +20,7 @@ void PopulateSharedPages(MutableByteView range);
 // never changes the contents, so a race costs only a page fault. Thread-safe and lock-free.
 class ResidentMapping final : public IdleCleanup {
  public:
-  explicit ResidentMapping(MemoryRegion region);
+  ResidentMapping(MemoryRegion region, bool is_writable);
 
   MutableByteView bytes() const { return region_.bytes; }
 
@@ -37,6 +37,7 @@ class ResidentMapping final : public IdleCleanup {
   MutableByteView GetBlocks(uint64_t index, uint64_t count) const;
 
   MemoryRegion region_;
+  bool is_writable_;
   // One bit for each block of kHugePageBytes that may have entries, and that no use covers wholly.
   std::vector<std::atomic<uint64_t>> idle_words_;
   std::atomic<int64_t> idle_block_count_ = 0;
