@@ -1,6 +1,9 @@
 #include "directory/state/sequence_steps.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "protocol/codec.h"
 
 namespace rostrum {
 namespace {
@@ -15,6 +18,31 @@ bool ExtendRun(SequenceSteps::Run& run, uint64_t number, int64_t step) {
   if (number != run.GetNumber(run.count) || step != run.GetStep(run.count)) return false;
   ++run.count;
   return true;
+}
+
+// Decodes `old_runs`, and passes each one and its end offset to `visit` until that returns false.
+void VisitOldRuns(const Bytes& old_runs, const auto& visit) {
+  Decoder decoder(old_runs);
+  for (size_t offset = 0; offset < old_runs.size();) {
+    const auto run = decoder.ReadValue<SequenceSteps::Run>();
+    offset += Encode(run).size();
+    if (!visit(run, std::min(offset, old_runs.size()))) return;
+  }
+}
+
+void KeepOldRun(SequenceSteps& steps, const SequenceSteps::Run& run) {
+  if (steps.old_runs.empty()) steps.max_forgotten_step = steps.max_untracked_step;
+  Encoder(steps.old_runs).Write(run);
+  size_t erased_bytes = 0;
+  VisitOldRuns(steps.old_runs, [&](const SequenceSteps::Run& oldest, size_t end_offset) {
+    if (steps.old_runs.size() - erased_bytes <= SequenceSteps::kMaxOldRunBytes) return false;
+    steps.max_forgotten_step =
+        std::max(steps.max_forgotten_step, std::optional(oldest.GetLastStep()));
+    erased_bytes = end_offset;
+    return true;
+  });
+  steps.old_runs.erase(steps.old_runs.begin(),
+                       steps.old_runs.begin() + static_cast<ptrdiff_t>(erased_bytes));
 }
 
 }  // namespace
@@ -39,16 +67,39 @@ bool SequenceSteps::HasInteger(uint64_t number) const {
   });
 }
 
-void SequenceSteps::EvictRuns(size_t source_count) {
+void SequenceSteps::EvictRuns(size_t source_count, bool keeps_old_runs) {
   // A put adds at most one run, so two evictions also follow a limit that has fallen.
   for (int count = 0; count < 2 && runs.size() > kMaxRunCount + kRunCountPerSource * source_count;
        ++count) {
     const auto run = std::ranges::min_element(runs, {}, &Run::GetLastStep);
+    if (keeps_old_runs && run->source_id == 0) KeepOldRun(*this, *run);
     std::optional<int64_t>& max_step =
         run->source_id == 0 ? max_untracked_step : max_untracked_event_step;
     max_step = std::max(max_step, std::optional(run->GetLastStep()));
     runs.erase(run);
   }
+}
+
+std::optional<uint64_t> SequenceSteps::RollBackOldRuns(int64_t step) {
+  if (old_runs.empty() || max_untracked_step <= step) return std::nullopt;
+  SequenceSteps old_steps;
+  VisitOldRuns(std::exchange(old_runs, {}), [&](const Run& run, size_t /*end_offset*/) {
+    old_steps.runs.push_back(run);
+    return true;
+  });
+  const std::vector<Run> undone_runs = old_steps.ExtractAfterStep(step);
+  std::optional<uint64_t> last_survivor;
+  for (const Run& run : old_steps.runs) {
+    Encoder(old_runs).Write(run);
+    last_survivor = std::max(last_survivor, std::optional(run.GetNumber(run.count - 1)));
+  }
+  if (max_forgotten_step > step || undone_runs.empty()) {
+    max_forgotten_step = std::min(max_forgotten_step, std::optional(step));
+    return std::nullopt;
+  }
+  const uint64_t first_undone = std::ranges::min(undone_runs, {}, &Run::first_number).first_number;
+  if (last_survivor >= first_undone) return std::nullopt;
+  return last_survivor ? *last_survivor + 1 : first_undone;
 }
 
 std::vector<SequenceSteps::Run> SequenceSteps::ExtractAfterStep(int64_t step) {

@@ -33,6 +33,7 @@ class RunService {
   Task<Result<EmptyReply>> Serve(ReportStepsRequest request);
 
   void OnCommandApplied(const ShardCommand& command);
+  std::vector<std::string> ListProblems() const;
 
  private:
   bool IsHomeShard(const std::string& stream) const {
