@@ -1,4 +1,4 @@
-"""A client's resident set follows the bytes that its caller holds. Schedulers add those of ranks."""
+"""A client's resident set follows the bytes that its caller holds."""
 
 import pytest
 
