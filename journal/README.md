@@ -110,6 +110,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Exits and signal handlers in the client](exit-and-signals.md)
 - [Which batches a commit acknowledges](prefetched-batches.md)
 - [The caller names the trained batches](explicit-batch-ids.md)
+- [A dataset's cost must not grow with its backlog](dataset-backlog.md)
+- [A client's resident set](client-resident-set.md)
 
 ## Launching (`launch`)
 
@@ -131,6 +133,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 
 ## Tests and reviews
 
+- [Continuous integration in a third of the time](continuous-integration.md)
 - [Seeded simulation](simulation.md)
 - [A week of failures in one run](soak.md)
 - [Checking the promises from outside](independent-check.md)
