@@ -21,6 +21,8 @@ Json ConvertNode(const NodeStatus& node) {
           {"ram_capacity_bytes", usage.ram_capacity_bytes},
           {"disk_used_bytes", usage.disk_used_bytes},
           {"disk_capacity_bytes", usage.disk_capacity_bytes},
+          {"replica_bytes", usage.capacity.used_bytes},
+          {"replica_limit_bytes", usage.capacity.limit_bytes},
           {"sent_bytes", usage.sent_bytes},
           {"hedged_bytes", usage.hedged_bytes},
           {"received_bytes", usage.received_bytes},
@@ -75,6 +77,7 @@ Json ConvertToJson(const SpaceStatus& status) {
                                      {"regenerating_versions", stream.regenerating_count}};
     }
     recipes[name] = {{"trust", GetTrustName(recipe.trust)},
+                     {"matched_samples", recipe.matched_sample_count},
                      {"workers", recipe.worker_count},
                      {"worker_domains", recipe.worker_domain_count},
                      {"dependent_versions", recipe.dependent_count},
@@ -85,6 +88,8 @@ Json ConvertToJson(const SpaceStatus& status) {
           {"survivable_failures", status.survivable_failures},
           {"failure_domain", GetFailureDomainName(status.failure_domain)},
           {"problems", status.problems},
+          {"usable_capacity_bytes", SumUsableCapacity(status).usable_bytes},
+          {"used_capacity_bytes", SumUsableCapacity(status).used_bytes},
           {"versions", ConvertCounts(SumStreams(status))},
           {"streams", streams},
           {"recipes", recipes},
