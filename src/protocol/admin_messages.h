@@ -8,6 +8,7 @@
 
 #include "protocol/cluster_map.h"
 #include "protocol/directory_messages.h"
+#include "protocol/duration_histogram.h"
 #include "protocol/message.h"
 #include "protocol/shutdown_messages.h"
 
@@ -46,6 +47,9 @@ struct NodeUsage {
   uint64_t filesystem_id = 0;         // Equal on the nodes that share a filesystem. 0 is unknown.
   uint64_t max_copy_count = 0;
   CapacityUsage capacity;
+  // Of the committed puts that the node has coordinated: all of PutTimings, and its `commit`.
+  DurationHistogram put_times;
+  DurationHistogram commit_times;
 };
 
 struct NodeStatus {

@@ -10,6 +10,7 @@
 #include "node/put/put_rates.h"
 #include "node/put/retention_admission.h"
 #include "node/replica/replica_holder.h"
+#include "protocol/duration_histogram.h"
 #include "store/store.h"
 
 namespace rostrum {
@@ -37,6 +38,8 @@ struct PutServices {
   ProgressRouter progress_router{rpc, leaders.watcher()};
   // In the future while nodes have recently refused standby replicas.
   TimePoint capacity_shortage_end{};
+  DurationHistogram put_times{};  // See NodeUsage.
+  DurationHistogram commit_times{};
   ObjectId last_object_id{.origin = loop.GenerateRandom()};
   TaskGroup quota_releases{};
 

@@ -59,11 +59,14 @@ Task<Result<session::PutReply>> PutHandlers::CommitOperation(OpenPut& put, uint6
     order_end_time = std::max(order_end_time, copies.claim_wait_start_time());
     claim_time = copies.claim_time();
   }
+  const TimePoint end_time = context_.loop.GetTime();
+  services_.put_times.RecordDuration(end_time - put.start_time);
+  services_.commit_times.RecordDuration(end_time - claim_time);
   reply->info->timings = {.reserve = put.reservation_time - put.start_time,
                           .write = write_end_time - put.reservation_time,
                           .order = order_end_time - write_end_time,
                           .replicate = claim_time - order_end_time,
-                          .commit = context_.loop.GetTime() - claim_time};
+                          .commit = end_time - claim_time};
   co_return reply;
 }
 
@@ -138,7 +141,8 @@ Task<Result<session::PutReply>> PutHandlers::CommitPut(session::CommitPutRequest
   const ScopeExit erase_running([&] { running_operations_.erase(running); });
   const auto committing = committing_puts_.emplace(request.put, entry.mapped().get());
   const ScopeExit erase_committing([&] { committing_puts_.erase(committing); });
-  Result<session::PutReply> reply = co_await CommitOperation(*entry.mapped(), request.checksum, deadline);
+  Result<session::PutReply> reply =
+      co_await CommitOperation(*entry.mapped(), request.checksum, deadline);
   // The client pins the first copy, so a new attempt would need capacity for a second one. It
   // sends CommitPut again, or AbortPut.
   if (reply.ok() && reply->is_epoch_stale && !entry.mapped()->is_aborted)

@@ -22,7 +22,7 @@ class PutHandlers {
     OpenPut(PutHandlers& handlers, session::PutHeader header, Bytes inline_data,
             bool is_allocation = false)
         : operation(handlers.services_, std::move(header), std::move(inline_data)),
-start_time(handlers.context_.loop.GetTime()) {
+          start_time(handlers.context_.loop.GetTime()) {
       if (!is_allocation) operation.EnterOrder(handlers.order_);
     }
 

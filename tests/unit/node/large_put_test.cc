@@ -114,12 +114,18 @@ TEST_F(LargePutTest, TimingsDivideThePutIntoItsPhases) {
   WriteObject();
   loop_.RunFor(1s);
   const PutTimings timings = CommitPut()->info.value().timings.value();
-  // The transfer takes 4 s, and begins during the write.
+  // The transfer takes 4 s, and begins during the write. A trial may add one chunk's 0.5 s.
   EXPECT_NEAR(ToSeconds(timings.write), 1, 0.01);
-  EXPECT_NEAR(ToSeconds(timings.replicate), 3, 0.01);
+  EXPECT_NEAR(ToSeconds(timings.replicate), 3.25, 0.26);
   EXPECT_GT(timings.commit, 0s);
   EXPECT_EQ(timings.reserve + timings.write + timings.order + timings.replicate + timings.commit,
             loop_.GetTime() - start_time);
+  const auto status = loop_.RunTask(producer_->Call(session::StatusRequest{}, kLargePutTimeout));
+  const auto node = std::ranges::find(status->nodes, "n0", [](const NodeStatus& candidate) {
+    return candidate.entry.contact.name;
+  });
+  EXPECT_EQ(node->usage.commit_times.sum, timings.commit);
+  EXPECT_GT(node->usage.put_times.sum, 4s);
 }
 
 class StaleEpochTest : public LargePutTest {
