@@ -8,11 +8,21 @@
 
 #include "protocol/cluster_map.h"
 #include "protocol/directory_messages.h"
+#include "protocol/duration_histogram.h"
 #include "protocol/message.h"
 #include "protocol/shutdown_messages.h"
 #include "protocol/slow_path.h"
 
 namespace rostrum {
+
+// A node's replicas, including those that its versions with lineage lack, and the limits of puts.
+struct CapacityUsage {
+  uint64_t used_bytes = 0;
+  uint64_t limit_bytes = 0;
+  uint64_t durable_limit_bytes = 0;
+  uint64_t used_copy_count = 0;
+  uint64_t limit_copy_count = 0;
+};
 
 struct NodeUsage {
   uint64_t ram_capacity_bytes = 0;
@@ -40,6 +50,10 @@ struct NodeUsage {
   uint64_t relayed_bytes = 0;  // See TransferCounters.
   uint64_t repeated_bytes = 0;
   std::vector<SlowPath> slow_paths;  // To this node.
+  CapacityUsage capacity;
+  // Of the committed puts that the node has coordinated: all of PutTimings, and its `commit`.
+  DurationHistogram put_times;
+  DurationHistogram commit_times;
 };
 
 struct NodeStatus {

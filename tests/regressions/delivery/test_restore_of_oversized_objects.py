@@ -7,10 +7,11 @@ from local_space import open_local_space
 
 
 @pytest.mark.parametrize(
-    ("node_count", "model_bytes", "sample_count"), [(5, 50_000_000, 1450), (3, 40_000_000, 750)]
+    ("node_count", "model_bytes", "sample_count", "disk"),
+    [(5, 50_000_000, 1450, "87MB"), (3, 40_000_000, 750, "103MB")],
 )
-def test_both_fit_in_disks_that_they_fill_to_80_percent(
-    disk_directory, node_count, model_bytes, sample_count
+def test_both_fit_in_limits_that_they_fill_to_80_percent(
+    disk_directory, node_count, model_bytes, sample_count, disk
 ):
     checkpoint = disk_directory / "checkpoint"
     with open_local_space(disk_directory / "job") as space:
@@ -27,7 +28,7 @@ def test_both_fit_in_disks_that_they_fill_to_80_percent(
         space.run("checkpoint", checkpoint)
         space.run("down", "--discard")
 
-        space.run(*up_command, "--disk=64MB", "--restore", checkpoint, "--timeout=30s")
+        space.run(*up_command, f"--disk={disk}", "--restore", checkpoint, "--timeout=30s")
         assert space.run("ls").stdout == listing
 
 
@@ -53,7 +54,7 @@ def test_versions_around_an_oversized_object_keep_their_runs(start_cluster, disk
 def test_object_that_fits_in_ram_leaves_the_disks_to_a_durable_stream(disk_directory):
     checkpoint = disk_directory / "checkpoint"
     with open_local_space(disk_directory / "job") as space:
-        up_command = ["up", "--nodes=3", "--shards=1", "--ram=32MB", "--disk=48MB"]
+        up_command = ["up", "--nodes=3", "--shards=1", "--ram=32MB", "--disk=122MB"]
         up_command += ["--data-dir", space.data_directory]
         space.run(*up_command)
         with rostrum.connect(space.path) as client:
@@ -73,7 +74,7 @@ def test_object_that_fits_in_ram_leaves_the_disks_to_a_durable_stream(disk_direc
 def test_large_replicas_outnumber_the_nodes(disk_directory):
     checkpoint = disk_directory / "checkpoint"
     with open_local_space(disk_directory / "job") as space:
-        up_command = ["up", "--nodes=3", "--shards=1", "--ram=32MB", "--disk=40MB"]
+        up_command = ["up", "--nodes=3", "--shards=1", "--ram=32MB", "--disk=109MB"]
         up_command += ["--data-dir", space.data_directory]
         space.run(*up_command)
         with rostrum.connect(space.path) as client:
@@ -90,7 +91,7 @@ def test_large_replicas_outnumber_the_nodes(disk_directory):
 def test_large_durable_object_does_not_change_the_order(disk_directory):
     checkpoint = disk_directory / "checkpoint"
     with open_local_space(disk_directory / "job") as space:
-        up_command = ["up", "--nodes=3", "--shards=1", "--ram=32MB", "--disk=64MB"]
+        up_command = ["up", "--nodes=3", "--shards=1", "--ram=32MB", "--disk=148MB"]
         up_command += ["--data-dir", space.data_directory]
         space.run(*up_command)
         with rostrum.connect(space.path) as client:

@@ -50,7 +50,7 @@ class LargePutTest : public testing::Test {
   // node when it has claimed its copy, and the second copy is incomplete.
   SimulatedHost& UploadObject(Duration upload_time = {}) {
     Store& local_store = *producer_->host().process->store;
-    local_store.SetRepairReserve({.capacity_bytes = local_store.GetFreeCapacity()});
+    local_store.SetUsableShares({.bytes = 0});
     const session::BeginPutRequest request{{put_, "snapshot/0", kLargeObjectBytes},
                                            kLargePutTimeout};
     const auto reply = loop_.RunTask(producer_->Call(request, kLargePutTimeout));
@@ -107,6 +107,25 @@ TEST_F(LargePutTest, ReplicaGoesToTheConsumer) {
   JoinGroup(1);
   WriteObject();
   EXPECT_THAT(CommitAndListHolders(), ElementsAre("n0", "n1"));
+}
+
+TEST_F(LargePutTest, TimingsDivideThePutIntoItsPhases) {
+  const TimePoint start_time = loop_.GetTime();
+  WriteObject();
+  loop_.RunFor(1s);
+  const PutTimings timings = CommitPut()->info.value().timings.value();
+  // The transfer takes 4 s, and begins during the write. A trial may add one chunk's 0.5 s.
+  EXPECT_NEAR(ToSeconds(timings.write), 1, 0.01);
+  EXPECT_NEAR(ToSeconds(timings.replicate), 3.25, 0.26);
+  EXPECT_GT(timings.commit, 0s);
+  EXPECT_EQ(timings.reserve + timings.write + timings.order + timings.replicate + timings.commit,
+            loop_.GetTime() - start_time);
+  const auto status = loop_.RunTask(producer_->Call(session::StatusRequest{kLargePutTimeout}, kLargePutTimeout));
+  const auto node = std::ranges::find(status->nodes, "n0", [](const NodeStatus& candidate) {
+    return candidate.entry.contact.name;
+  });
+  EXPECT_EQ(node->usage.commit_times.sum, timings.commit);
+  EXPECT_GT(node->usage.put_times.sum, 4s);
 }
 
 class StaleEpochTest : public LargePutTest {
@@ -193,7 +212,7 @@ TEST_F(LargePutTest, AttemptEndsIfTheLeaseExpiresDuringTheUpload) {
 
 TEST_F(LargePutTest, AttemptEndsIfTheFirstCopyStaysIncomplete) {
   Store& local_store = *producer_->host().process->store;
-  local_store.SetRepairReserve({.capacity_bytes = local_store.GetFreeCapacity()});
+  local_store.SetUsableShares({.bytes = 0});
   const session::BeginPutRequest request{{put_, "snapshot/0", kLargeObjectBytes}, kLargePutTimeout};
   ASSERT_TRUE(loop_.RunTask(producer_->Call(request, kLargePutTimeout)).ok());
   const TimePoint start_time = loop_.GetTime();
@@ -204,7 +223,7 @@ TEST_F(LargePutTest, AttemptEndsIfTheFirstCopyStaysIncomplete) {
 TEST_F(LargePutTest, AttemptEndsIfOnlyTheLocalNodeCouldReplaceATarget) {
   for (size_t index = 3; index < space_.hosts().size(); ++index) {
     Store& store = *space_.hosts()[index].process->store;
-    store.SetRepairReserve({.capacity_bytes = store.GetFreeCapacity()});
+    store.SetUsableShares({.bytes = 0});
   }
   JoinGroup(1);
   ASSERT_EQ(UploadObject().contact.name, "n1");
