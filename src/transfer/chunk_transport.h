@@ -46,7 +46,7 @@ struct VerifiedChunk {
 };
 
 struct ConnectionProgress {
-  bool has_answered = false;  // Any frame of the source has arrived.
+  bool has_answered = false;    // Any frame of the source has arrived.
   uint64_t received_bytes = 0;  // Of chunks, the partly received one included.
   // The source has reported that it waits for its producer, disk or uplink, and has sent no chunk
   // since.

@@ -138,8 +138,9 @@ Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial
       trial.reason == TrialReason::kSilence ? nullptr : services_.routes.RegisterTrial();
   std::vector<NodeId> excluded_nodes = used_relays_;
   for (const ReadTarget& target : targets) excluded_nodes.push_back(target.route.source);
-  auto search = services_.routes.ChooseRelays(trial, services_.tunables.max_detour_count - detours_.size(), std::move(excluded_nodes),
-                                              services_.silence_timeout / 2);
+  auto search =
+      services_.routes.ChooseRelays(trial, services_.tunables.max_detour_count - detours_.size(),
+                                    std::move(excluded_nodes), services_.silence_timeout / 2);
   const std::vector<NodeId> relays = co_await search;
   const double previous_rate = GetTotalRate();
   // Any of several silent sources may be the one that is alive.
@@ -174,8 +175,9 @@ void DetourSet::ReviewDetour(Detour& detour) {
   if (!speedup) return;
   if (detour.stage == Stage::kTrial) {
     // The handshakes and slow start dominate the time of a quick first chunk.
-    const bool is_measured = path.completed_chunk_count() == kTrialChunkCount ||
-                             (path.completed_chunk_count() > 0 && path.busy_time() >= 2 * tunables.observation_time);
+    const bool is_measured =
+        path.completed_chunk_count() == kTrialChunkCount ||
+        (path.completed_chunk_count() > 0 && path.busy_time() >= 2 * tunables.observation_time);
 
     if (!is_measured) return;
     if (*speedup < GetRequiredSpeedup(detour)) return DropDetour(detour);
@@ -210,7 +212,8 @@ void DetourSet::RememberDetour(const Detour& detour) {
       route.relay.value_or(NodeId{}),
       {.source = route.source,
        .direct_bytes_per_second = static_cast<uint64_t>(GetDirectRate(route.source)),
-       .detour_bytes_per_second = static_cast<uint64_t>(detour.path.GetConnectionRate().value_or(0))});
+       .detour_bytes_per_second =
+           static_cast<uint64_t>(detour.path.GetConnectionRate().value_or(0))});
 }
 
 }  // namespace rostrum

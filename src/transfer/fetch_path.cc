@@ -142,7 +142,8 @@ void FetchPath::UpdateProgress() {
   const double weight = std::min(1.0, observed_bytes / static_cast<double>(GetChunkSize()));
   const Duration weighted_time = FromSeconds(weight * ToSeconds(elapsed));
   total_rate_.RecordSample(weight * static_cast<double>(new_bytes), weighted_time);
-  connection_rate_.RecordSample(weight * static_cast<double>(new_bytes) / busy_count, weighted_time);
+  connection_rate_.RecordSample(weight * static_cast<double>(new_bytes) / busy_count,
+                                weighted_time);
 }
 
 // What a connection has on average in a packet that is in transit.
@@ -168,7 +169,8 @@ std::optional<double> FetchPath::GetConnectionRate() const {
   // Until then, the first bytes may be a round trip away, or below the socket's low watermark.
   if (completed_chunk_count_ > 0 || busy_time_ >= services_.tunables.observation_time) {
     return connection_rate_.GetRate(update_time_).value_or(0) +
-           GetUnreportedBytes() / ToSeconds(std::max(busy_time_, services_.tunables.observation_time));
+           GetUnreportedBytes() /
+               ToSeconds(std::max(busy_time_, services_.tunables.observation_time));
   }
   if (!IsForeground()) return std::nullopt;
   if (!route().relay) return history_.connection_bytes_per_second;

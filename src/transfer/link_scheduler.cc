@@ -145,7 +145,8 @@ void LinkScheduler::RecordProgress(Entry& entry, uint64_t byte_count) {
   if (busy_time_ >= tunables_.observation_time && total_bytes_ >= kMinAveragedBytes) {
     const double rate = link_rate_.GetRate(now).value_or(0);
     peak_bytes_per_second_ = std::max(peak_bytes_per_second_, rate);
-    link_weight_ = std::clamp(rate * ToSeconds(tunables_.observation_time) / kMinAveragedBytes, kMinLinkWeight, 1.0);
+    link_weight_ = std::clamp(rate * ToSeconds(tunables_.observation_time) / kMinAveragedBytes,
+                              kMinLinkWeight, 1.0);
   }
   if (!IsForeground(entry.request)) return;
   if (now >= last_foreground_time_ + kRecentDuration) recent_foreground_bytes_ = 0;

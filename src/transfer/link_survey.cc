@@ -45,8 +45,9 @@ bool LinkSurvey::HasReaderHeadroom() const {
 bool LinkSurvey::ExplainsRate(double connection_bytes_per_second, uint64_t connection_count) const {
   // A full uplink gives each of its connections about the same rate.
   if (source && source->sending_connection_count >= 2 * connection_count &&
-      !HasHeadroom(static_cast<uint64_t>(connection_bytes_per_second) * source->sending_connection_count,
-                   FindPeakRate(*this))) {
+      !HasHeadroom(
+          static_cast<uint64_t>(connection_bytes_per_second) * source->sending_connection_count,
+          FindPeakRate(*this))) {
     return true;
   }
   return std::ranges::all_of(peers, [this](const auto& peer) {
@@ -78,8 +79,9 @@ Task<LinkSurvey> SurveyLinks(Rpc& rpc, std::optional<NodeId> source, std::vector
     if (!survey.result.peers.empty())
       deadline = std::min(deadline, loop.MakeDeadline(straggler_timeout));
   }
-  std::ranges::stable_sort(survey.result.peers, {},
-                           [](const auto& peer) { return peer.second.sending_connection_count + peer.second.receiving_connection_count; });
+  std::ranges::stable_sort(survey.result.peers, {}, [](const auto& peer) {
+    return peer.second.sending_connection_count + peer.second.receiving_connection_count;
+  });
   co_return std::move(survey.result);
 }
 

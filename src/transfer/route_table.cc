@@ -66,8 +66,10 @@ bool RouteTable::IsKnownSlowPath(NodeId source, double connection_bytes_per_seco
 std::optional<RouteTable::TrialReason> RouteTable::FindTrialReason(const Trial& trial) {
   const NodeId source = trial.source;
   const LinkScheduler::Load load = downlink_.GetLoad();
-  const bool has_headroom = load.bytes_per_second < kMaxHeadroomUtilization * load.peak_bytes_per_second;
-  if (has_headroom && !trial.has_detour && IsKnownSlowPath(source, trial.connection_bytes_per_second) &&
+  const bool has_headroom =
+      load.bytes_per_second < kMaxHeadroomUtilization * load.peak_bytes_per_second;
+  if (has_headroom && !trial.has_detour &&
+      IsKnownSlowPath(source, trial.connection_bytes_per_second) &&
       loop_.HasPassed(GetHistory(source).known_path_backoff.end_time)) {
     return TrialReason::kKnownSlowPath;
   }
@@ -108,16 +110,23 @@ Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count
       survey.HasReaderHeadroom() || (HasRecentWin() && !trial.has_detour) ||
       trial.remaining_time >= kLongTransferFactor * tunables_.observation_time ||
       trial_budget_bytes_ >= kInitialTrialBudgetBytes + static_cast<double>(2 * trial.byte_count);
-  if (!is_silent && (!is_worth_trying || survey.ExplainsRate(trial.connection_bytes_per_second, trial.connection_count))) {
-    const TimePoint survey_time = loop_.MakeDeadline(kSurveyIntervalFactor * tunables_.observation_time);
+  if (!is_silent && (!is_worth_trying || survey.ExplainsRate(trial.connection_bytes_per_second,
+                                                             trial.connection_count))) {
+    const TimePoint survey_time =
+        loop_.MakeDeadline(kSurveyIntervalFactor * tunables_.observation_time);
     SourceHistory& history = GetHistory(trial.source);
-    TimePoint& end_time = (trial.reason == TrialReason::kProbe ? probe_backoff_ : history.backoff).end_time;
+    TimePoint& end_time =
+        (trial.reason == TrialReason::kProbe ? probe_backoff_ : history.backoff).end_time;
     end_time = std::max(end_time, survey_time);
-    if (trial.reason == TrialReason::kKnownSlowPath) history.known_path_backoff.end_time = survey_time;
+    if (trial.reason == TrialReason::kKnownSlowPath)
+      history.known_path_backoff.end_time = survey_time;
     co_return std::vector<NodeId>();
   }
   // One relay may have a slow path itself. A second is tried at once if detours are likely to win.
-  const size_t count = is_silent || (HasRecentWin() && !trial.has_detour && trial.reason == TrialReason::kHeadroom) ? 2 : 1;
+  const size_t count =
+      is_silent || (HasRecentWin() && !trial.has_detour && trial.reason == TrialReason::kHeadroom)
+          ? 2
+          : 1;
   std::vector<NodeId> relays;
   for (const auto& [node, load] : survey.peers) {
     if (relays.size() < std::min(count, max_count)) relays.push_back(node);
@@ -134,11 +143,14 @@ void RouteTable::RecordFailedTrial(NodeId source, TrialReason reason, uint64_t r
   // The first failure may be due to its relay. After the next, the pause lasts until the link has
   // carried many times the bytes of the trial.
   const double rate = std::max(downlink_.GetLoad().bytes_per_second, 1.0);
-  const Duration cost_time = FromSeconds(kMinBytesPerTrialByte * static_cast<double>(relayed_bytes) / rate);
+  const Duration cost_time =
+      FromSeconds(kMinBytesPerTrialByte * static_cast<double>(relayed_bytes) / rate);
   if (reason == TrialReason::kProbe)
-    return ExtendBackoff(probe_backoff_, std::max(cost_time, kLongTransferFactor * tunables_.observation_time));
+    return ExtendBackoff(probe_backoff_,
+                         std::max(cost_time, kLongTransferFactor * tunables_.observation_time));
   const bool is_repeated = GetHistory(source).backoff.duration > Duration::zero() ||
-                           !loop_.HasPassed(headroom_backoff_.end_time + kLongTransferFactor * tunables_.observation_time);
+                           !loop_.HasPassed(headroom_backoff_.end_time +
+                                            kLongTransferFactor * tunables_.observation_time);
   const Duration min_duration = is_repeated && !HasRecentWin() ? cost_time : Duration::zero();
   ExtendBackoff(GetHistory(source).backoff, std::max(min_duration, tunables_.check_interval));
   if (reason == TrialReason::kHeadroom && !HasRecentWin())
@@ -156,10 +168,13 @@ void RouteTable::RecordWinningDetour(NodeId relay, const SlowPath& evidence) {
   if (history.relays.size() > tunables_.max_detour_count)
     history.relays.erase(history.relays.begin());
   // A detour that shares the link with other transfers shows less than it could.
-  const uint64_t best_rate = IsKnownSlowPath(evidence.source, static_cast<double>(evidence.direct_bytes_per_second))
-                                 ? history.slow_path.value_or(evidence).detour_bytes_per_second : 0;
+  const uint64_t best_rate =
+      IsKnownSlowPath(evidence.source, static_cast<double>(evidence.direct_bytes_per_second))
+          ? history.slow_path.value_or(evidence).detour_bytes_per_second
+          : 0;
   history.slow_path = evidence;
-  history.slow_path->detour_bytes_per_second = std::max(best_rate, evidence.detour_bytes_per_second);
+  history.slow_path->detour_bytes_per_second =
+      std::max(best_rate, evidence.detour_bytes_per_second);
   history.last_win_time = loop_.GetTime();
   ++history.win_count;
 }
@@ -179,8 +194,8 @@ bool RouteTable::HasRecentWin() const {
 
 void RouteTable::ExtendBackoff(TrialBackoff& backoff, Duration min_duration) const {
   if (loop_.HasPassed(backoff.end_time + tunables_.route_lifetime)) backoff = {};
-  backoff.duration =
-      std::min(std::max(kBackoffGrowthFactor * backoff.duration, min_duration), tunables_.route_lifetime);
+  backoff.duration = std::min(std::max(kBackoffGrowthFactor * backoff.duration, min_duration),
+                              tunables_.route_lifetime);
   backoff.end_time = loop_.MakeDeadline(backoff.duration);
 }
 

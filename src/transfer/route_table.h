@@ -38,10 +38,10 @@ struct SourceHistory {
 class RouteTable {
  public:
   enum class TrialReason : uint8_t {
-    kSilence,   // The source has not answered, so the direct path may be cut.
-    kHeadroom,  // This node's link has carried much more than it does now.
+    kSilence,        // The source has not answered, so the direct path may be cut.
+    kHeadroom,       // This node's link has carried much more than it does now.
     kKnownSlowPath,  // It is as slow as when a detour last won, and has none now.
-    kProbe,     // Either the link is full, or every path that it has used was slow.
+    kProbe,          // Either the link is full, or every path that it has used was slow.
   };
 
   struct Trial {

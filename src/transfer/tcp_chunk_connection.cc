@@ -51,7 +51,7 @@ class TcpReadState : public std::enable_shared_from_this<TcpReadState> {
                  ChunkConnection::Callback on_done);
   ConnectionProgress GetProgress() const {
     return {.has_answered = progress_.has_frame,
-.received_bytes = progress_.payload_bytes,
+            .received_bytes = progress_.payload_bytes,
             .is_source_waiting = progress_.is_peer_waiting,
             .source_wait_count = progress_.keepalive_count,
             .min_round_trip_time = min_round_trip_time_};

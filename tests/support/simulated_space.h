@@ -25,6 +25,7 @@ struct SimulatedSpaceOptions {
   bool changes_ports = true;  // Each process listens on a new port, as without `--port`.
   PutTunables put_tunables;
   ApplyObserver on_apply = [](const AppliedCommand&) {};
+  TransferTunables transfer_tunables;
 };
 
 // One run of `rostrum node`.
@@ -89,7 +90,7 @@ class SimulatedSpace : private SeedSource {
   SimulatedLoop& loop_;
   const SimulatedSpaceOptions options_;
   SimulatedNetwork network_;
-  SimulatedBulkPlane bulk_plane_{network_};
+  SimulatedBulkPlane bulk_plane_{.network = network_, .tunables = options_.transfer_tunables};
   bool is_initialized_ = false;
   GroupGenerations generations_;
   StreamTable stream_table_;

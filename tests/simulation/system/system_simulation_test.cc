@@ -66,6 +66,7 @@ class SystemSimulator {
                             .min_gain = hedge_time,
                             .min_queue_time = 5 * hedge_time,
                             .max_unconfirmed_time = 2 * hedge_time};
+    options.transfer_tunables = DrawTransferTunables(loop_);
     options.on_apply = [this](const AppliedCommand& applied) {
       if (applied.group == kControllerGroup)
         controller_index_ = std::max(controller_index_, applied.index);

@@ -9,7 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class PutHedgingTest : public testing::TestWithParam<uint64_t> {
+// The parameters are the seed, and whether a transfer may use several connections and detours.
+class PutHedgingTest : public testing::TestWithParam<std::tuple<uint64_t, bool>> {
  protected:
   static constexpr uint32_t kNodeCount = 20;
   static constexpr uint64_t kObjectBytes = 4 * kMiB;
@@ -33,7 +34,20 @@ class PutHedgingTest : public testing::TestWithParam<uint64_t> {
       : space_(loop_, {.node_count = kNodeCount,
                        .rack_count = kNodeCount,
                        .settings = {.tolerated_failures = tolerated_failures, .shard_count = 2},
-                       .store = {.ram_bytes = 256 * kMiB, .disk_bytes = kGiB}}) {}
+                       .store = {.ram_bytes = 256 * kMiB, .disk_bytes = kGiB},
+                       .transfer_tunables = HasSeveralPaths()
+                                                ? TransferTunables()
+                                                : TransferTunables{.max_connection_count = 1,
+                                                                   .max_detour_count = 0}}) {}
+
+  static bool HasSeveralPaths() { return std::get<bool>(GetParam()); }
+  // The reader's trial of a detour, and the chunk that a commit interrupts on a second connection.
+  static uint64_t GetPathBytes(uint64_t put_count) {
+    return HasSeveralPaths() ? (1 + put_count) * 256 * kKiB : 0;
+  }
+  static double GetPathRatio(uint64_t put_count) {
+    return static_cast<double>(GetPathBytes(1)) / static_cast<double>(put_count * kObjectBytes);
+  }
 
   void SetUp() override {
     ASSERT_TRUE(space_.Initialize().ok());
@@ -81,7 +95,7 @@ class PutHedgingTest : public testing::TestWithParam<uint64_t> {
     loop_.StartTimer(loop_.MakeDeadline(delay), std::move(action));
   }
 
-  SimulatedLoop loop_{GetParam()};
+  SimulatedLoop loop_{std::get<uint64_t>(GetParam())};
   SimulatedSpace space_;
   Duration timeout_ = 60s;
 
@@ -179,7 +193,7 @@ TEST_P(PutHedgingTest, SlowLinkOfTheProducerCostsOneTrial) {
   AddFlow(1, 0);
   RunBurst();
   SetLinkRate(1, kLinkRate / 16);
-  EXPECT_LT(RunBurst().sent_ratio, 1.07);
+  EXPECT_LT(RunBurst().sent_ratio, 1.07 + GetPathRatio(1));
   EXPECT_LT(RunBurst().sent_ratio, 1.01);
 }
 
@@ -191,7 +205,7 @@ TEST_P(PutHedgingTest, PutDoesNotWaitForASlowConsumerWhichKeepsItsChunks) {
   const Burst burst = RunBurst();
   EXPECT_LT(burst.max_put_time, 1s + 2 * kTransferTime);
   // Each commit may interrupt one chunk.
-  EXPECT_LE(GetReceivedBytes(0) - start_bytes, 4 * (kObjectBytes + 256 * kKiB));
+  EXPECT_LE(GetReceivedBytes(0) - start_bytes, 4 * (kObjectBytes + 256 * kKiB) + GetPathBytes(4));
 }
 
 TEST_P(PutHedgingTest, PutDoesNotWaitForAConsumerThatWasAlwaysSlow) {
@@ -200,7 +214,7 @@ TEST_P(PutHedgingTest, PutDoesNotWaitForAConsumerThatWasAlwaysSlow) {
   for (int burst_index = 0; burst_index < 2; ++burst_index) {
     const uint64_t start_bytes = GetReceivedBytes(0);
     EXPECT_LT(RunBurst().max_put_time, 1s + kTransferTime);
-    EXPECT_LE(GetReceivedBytes(0) - start_bytes, kObjectBytes + 256 * kKiB);
+    EXPECT_LE(GetReceivedBytes(0) - start_bytes, kObjectBytes + 256 * kKiB + GetPathBytes(1));
   }
 }
 
@@ -210,7 +224,7 @@ TEST_P(PutHedgingTest, ConsumerThatSlowsDownDuringTheTransferIsHedged) {
   ScheduleAction(2 * kTransferTime, [&] { SetLinkRate(0, kLinkRate / 20); });
   const uint64_t start_bytes = GetReceivedBytes(0);
   EXPECT_LT(RunBurst().max_put_time, 4 * kTransferTime + 1s + kTransferTime);
-  EXPECT_LE(GetReceivedBytes(0) - start_bytes, 4 * (kObjectBytes + 256 * kKiB));
+  EXPECT_LE(GetReceivedBytes(0) - start_bytes, 4 * (kObjectBytes + 256 * kKiB) + GetPathBytes(4));
 }
 
 TEST_P(PutHedgingTest, QueueThatOutlastsTheTimeoutIsHedged) {
@@ -243,7 +257,8 @@ TEST_P(PutHedgingTest, SilentDeathCostsTheProbeTimeoutAndOneResend) {
   EXPECT_LT(RunBurst().max_put_time, kTransferTime / 2 + 100ms + kTransferTime);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, PutHedgingTest, testing::Values(1, 2, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, PutHedgingTest,
+                         testing::Combine(testing::Values(1, 2, 3), testing::Bool()));
 
 class PipelineHedgingTest : public PutHedgingTest {
  protected:
@@ -253,7 +268,7 @@ class PipelineHedgingTest : public PutHedgingTest {
 TEST_P(PipelineHedgingTest, ReplicaBehindAQueuedConsumerIsNotHedged) {
   AddProducers(6);
   RunBurst();
-  EXPECT_LT(RunBurst().sent_ratio, 2.05);
+  EXPECT_LT(RunBurst().sent_ratio, 2.05 + GetPathRatio(6));
 }
 
 TEST_P(PipelineHedgingTest, ReplicaBehindASlowConsumerChangesItsSource) {
@@ -262,10 +277,11 @@ TEST_P(PipelineHedgingTest, ReplicaBehindASlowConsumerChangesItsSource) {
   SetLinkRate(0, kLinkRate / 16);
   const Burst burst = RunBurst();
   EXPECT_LT(burst.max_put_time, 1s + 2 * kTransferTime);
-  EXPECT_LT(burst.sent_ratio, 3.2);
+  EXPECT_LT(burst.sent_ratio, 3.2 + GetPathRatio(1));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, PipelineHedgingTest, testing::Values(1, 2, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, PipelineHedgingTest,
+                         testing::Combine(testing::Values(1, 2, 3), testing::Bool()));
 
 }  // namespace
 }  // namespace rostrum
