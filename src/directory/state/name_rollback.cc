@@ -145,6 +145,15 @@ bool TracksStepsAsIntegers(const SequenceSteps& steps) {
   return !steps.runs.empty() && std::ranges::all_of(steps.runs, equals_steps);
 }
 
+// The same for the integers of releases 0.1 and 0.2, which tracked none.
+bool HasOnlyUntrackedStepsAsIntegers(const NameRow& name) {
+  if (!name.details->sequence_steps->runs.empty() || !GetHighestInteger(name) || name.steps.GetRunCount() == 0) return false;
+  return name.sequences.GetFirstNumber() == name.steps.GetFirstNumber() &&
+         std::ranges::all_of(name.sequences.ListRuns(), [&](const NumberRun& run) {
+           return name.steps.Contains(run.first) && name.steps.Contains(run.last);
+         });
+}
+
 // True if `number` or a higher integer is known to have survived the name's rollbacks, and
 // SurvivingIntegers would not remember it once it is erased.
 bool HasSurvivorFrom(const Catalog& catalog, NameId name, uint64_t number) {
@@ -284,10 +293,8 @@ void RollBackHistory(Catalog& catalog, NameId name, int64_t step, ShardRules rul
   if (row.details->sequence_steps.size() == 0 && !GetHighestInteger(row) &&
       row.details->event_sequences->entries.empty())
     return;
-  const bool uses_steps_as_integers =
-      TracksStepsAsIntegers(row.details->sequence_steps.GetValue()) ||
-      // Releases 0.1 and 0.2 tracked none.
-      (rules >= ShardRules::kRelease4 && std::ranges::equal(row.sequences.words, row.steps.words));
+  const bool uses_steps_as_integers = TracksStepsAsIntegers(row.details->sequence_steps.GetValue()) ||
+      (rules >= ShardRules::kRelease4 && HasOnlyUntrackedStepsAsIntegers(row));
   EraseTrackedSequences(catalog, name, step, spared_ids, rules);
   ForgetUntrackedEventSequences(catalog, name, step);
   SequenceSteps& steps = PrepareSequenceSteps(row);
