@@ -92,6 +92,7 @@ void SimulatedNetwork::SimulatedRpc::SendMessage(NodeId node, MessageType type, 
   const uint16_t port = network_.ports_.contains(node)
                             ? network_.FindProcess(local_node())->known_ports[node]
                             : kInitialPort;
+  if (node != local_node()) network_.byte_count_ += payload.size();
   Bytes consensus_request =
       type.plane == Plane::kConsensus && caller.rpc != nullptr ? payload : Bytes();
   auto deliver = [this, node, port, type, caller, payload = std::move(payload)] {
@@ -128,6 +129,7 @@ void SimulatedNetwork::SimulatedRpc::ReceiveMessage(uint32_t type_id, const Byte
 }
 
 void SimulatedNetwork::SimulatedRpc::SendReply(Caller caller, Result<Bytes> reply) {
+  if (reply.ok() && caller.rpc->local_node() != local_node()) network_.byte_count_ += reply->size();
   network_.TransmitMessage(
       {local_node(), plane_, caller.rpc->local_node(), caller.rpc->plane_},
       [caller, reply = std::move(reply)] { caller.rpc->FinishCall(caller.call, reply); });

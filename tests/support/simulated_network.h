@@ -99,6 +99,7 @@ class SimulatedNetwork {
   }
   // Requests, replies and notifications that were sent between different nodes.
   uint64_t GetMessageCount() const { return message_count_; }
+  uint64_t GetByteCount() const { return byte_count_; }  // Of their payloads.
   // Those of them that were sent by or to `node`.
   uint64_t GetMessageCount(NodeId node) { return node_message_counts_[node]; }
 
@@ -141,6 +142,7 @@ class SimulatedNetwork {
   std::map<std::pair<NodeId, NodeId>, RateLimit> paths_;
   boost::unordered_flat_map<Channel, TimePoint> last_arrival_times_;
   uint64_t message_count_ = 0;
+  uint64_t byte_count_ = 0;
   boost::unordered_flat_map<NodeId, uint64_t> node_message_counts_;
   bool has_duplicated_ = false;
   std::vector<Bytes> duplicated_requests_;
