@@ -57,12 +57,12 @@ Duration GetMinPollInterval(const ClusterView& view) {
 // may be a long poll and a suspect may still answer. The first answer of a leader ends the call.
 class LeaderCall {
  public:
-  LeaderCall(Rpc& rpc, ClusterView& view, PeerWatcher& watcher, ForwardingRoutes& routes,
+  LeaderCall(Rpc& rpc, ClusterView& view, PeerWatcher& watcher, LeaderPathMonitor& paths,
              GroupId group, MessageType type, Bytes payload, LeaderCallOptions options)
       : rpc_(rpc),
         view_(view),
         watcher_(watcher),
-        routes_(routes),
+        paths_(paths),
         group_(group),
         type_(type),
         payload_(std::move(payload)),
@@ -71,6 +71,8 @@ class LeaderCall {
         start_time_(rpc.loop().GetTime()),
         changed_(rpc.loop()) {
     tasks_.Spawn(WatchView());
+    waiter_.route_changed = &changed_;
+    paths.AddWaiter(group, waiter_);
   }
 
   // Sends an attempt if one is due, and returns the time at which the next one may be.
@@ -111,7 +113,7 @@ class LeaderCall {
   Rpc& rpc_;
   ClusterView& view_;
   PeerWatcher& watcher_;
-  ForwardingRoutes& routes_;
+  LeaderPathMonitor& paths_;
   GroupId group_;
   MessageType type_;
   Bytes payload_;
@@ -124,6 +126,8 @@ class LeaderCall {
   bool is_forwarding_ = false;
   std::optional<Result<Bytes>> result_;
   Notifier changed_;
+  LeaderPathMonitor::Waiter waiter_;
+  std::optional<ForwardingRoute> tried_route_;
   TaskGroup tasks_;
 };
 
@@ -132,13 +136,10 @@ TimePoint LeaderCall::SendNextAttempt() {
   const bool is_new_leader = std::exchange(announced_leader_, leader) != leader;
   if (leader && view_.IsResponsive(*leader)) {
     Target& target = GetTarget(*leader);
-    if (is_new_leader) {
-      target = {*leader, start_time_};
-      if (const auto route = routes_.find(group_);
-          route != routes_.end() && route->second.leader == leader) {
-        tasks_.Spawn(ForwardAttempt(route->second, view_.settings().failure_timeout));
-      }
-    }
+    if (is_new_leader) target = {*leader, start_time_};
+    if (const std::optional<ForwardingRoute> route = paths_.FindRoute(group_);
+        route && std::exchange(tried_route_, route) != route)
+      tasks_.Spawn(ForwardAttempt(*route, view_.settings().failure_timeout));
     const TimePoint retry_time = SendIfDue(target);
     // After a resend, the other voters are tried too, in case an announcement was missed.
     if (target.is_pending && target.resend_count == 0) return retry_time;
@@ -200,7 +201,7 @@ Task<> LeaderCall::RunAttempt(NodeId node) {
   ++unanswered_count_;
   Result<Bytes> reply = co_await rpc_.CallEncoded(node, type_, payload_, kNoDeadline);
   if (RecordReply(std::move(reply))) {
-    routes_.erase(group_);
+    paths_.RecordDirectReply(group_);
   } else {
     Target& target = GetTarget(node);
     target.is_pending = false;
@@ -242,7 +243,7 @@ Task<> LeaderCall::ForwardAttempt(ForwardingRoute route, Duration timeout) {
   ++unanswered_count_;
   Result<Bytes> reply = co_await rpc_.Call(route.follower, request, deadline);
   if (result_ || !RecordReply(std::move(reply))) co_return;
-  routes_[group_] = route;
+  paths_.RecordForwardedReply(group_, route);
   changed_.NotifyAll();
 }
 
@@ -266,16 +267,14 @@ Task<> LeaderCall::WatchView() {
 }  // namespace
 
 LeaderClient::LeaderClient(Rpc& rpc, ClusterView& view)
-    : rpc_(rpc), view_(view), watcher_(rpc, view.settings()) {}
+    : rpc_(rpc), view_(view), watcher_(rpc, view.settings()), paths_(rpc, view) {}
 
 void LeaderClient::SendEncodedNotice(GroupId group, MessageType type, Bytes payload) {
   const std::optional<NodeId> leader = view_.FindLeader(group);
   if (!leader) return;
-  if (const auto route = routes_.find(group); route != routes_.end() &&
-                                              route->second.leader == leader &&
-                                              view_.IsResponsive(route->second.follower)) {
-    rpc_.Send(route->second.follower,
-              ForwardNotice{*leader, std::string(type.name), std::move(payload)});
+  if (const std::optional<ForwardingRoute> route = paths_.FindRoute(group);
+      route && view_.IsResponsive(route->follower)) {
+    rpc_.Send(route->follower, ForwardNotice{*leader, std::string(type.name), std::move(payload)});
   } else {
     rpc_.SendEncoded(*leader, type, std::move(payload));
   }
@@ -284,7 +283,7 @@ void LeaderClient::SendEncodedNotice(GroupId group, MessageType type, Bytes payl
 Task<Result<Bytes>> LeaderClient::CallEncoded(GroupId group, MessageType type, Bytes payload,
                                               LeaderCallOptions options, TimePoint deadline,
                                               bool* had_unknown_outcome) {
-  LeaderCall call(rpc_, view_, watcher_, routes_, group, type, std::move(payload), options);
+  LeaderCall call(rpc_, view_, watcher_, paths_, group, type, std::move(payload), options);
   while (!call.result() && !rpc_.loop().HasPassed(deadline)) {
     const TimePoint wake_time = std::min(call.SendNextAttempt(), deadline);
     co_await call.WaitForChange(wake_time);

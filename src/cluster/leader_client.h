@@ -1,12 +1,12 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
 #include <string_view>
 #include <utility>
 #include <vector>
 
 #include "base/future.h"
 #include "cluster/cluster_view.h"
+#include "cluster/leader_path_monitor.h"
 #include "cluster/peer_watcher.h"
 #include "net/rpc.h"
 
@@ -19,13 +19,6 @@ struct LeaderCallOptions {
   Duration wait_time{};             // The leader may hold a long poll for this long.
   bool ignores_group_loss = false;  // The call tries the voters instead of failing with kLost.
 };
-
-// The follower through which a group's leader last answered, while it does not answer directly.
-struct ForwardingRoute {
-  NodeId leader{};
-  NodeId follower{};
-};
-using ForwardingRoutes = boost::container::flat_map<GroupId, ForwardingRoute>;
 
 // True while calls to `group` through this node fail with kLost.
 bool IsGroupLost(const ClusterView& view, GroupId group);
@@ -106,7 +99,7 @@ class LeaderClient {
   Rpc& rpc_;
   ClusterView& view_;
   PeerWatcher watcher_;
-  ForwardingRoutes routes_;
+  LeaderPathMonitor paths_;
 };
 
 }  // namespace rostrum

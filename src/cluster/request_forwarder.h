@@ -28,12 +28,19 @@ struct ForwardNotice {
   Bytes payload;
 };
 
+struct PingLeaderRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "PingLeader"};
+  using Reply = EmptyReply;
+};
+
 // Keeps a group usable from a node that cannot reach its leader. The failure detector does not
 // notice such a fault, because the leader still reaches its observers and its followers.
 class RequestForwarder {
  public:
   explicit RequestForwarder(Rpc& rpc) : rpc_(rpc), handlers_(rpc.dispatcher()) {
     handlers_.Register(this, &RequestForwarder::ForwardCall);
+    handlers_.Register<PingLeaderRequest>(
+        [](PingLeaderRequest /*request*/) { return EmptyReply{}; });
     handlers_.Register<ForwardNotice>([this](ForwardNotice notice) {
       rpc_.SendEncoded(notice.destination, MessageType(Plane::kConsensus, notice.type_name),
                        std::move(notice.payload));

@@ -116,6 +116,39 @@ TEST_F(LeaderClientTest, ForwardsThroughAnotherNodeIfNoVoterIsReachable) {
   EXPECT_EQ(CallShard(), ErrorCode::kOk);
 }
 
+TEST_F(LeaderClientTest, ALongPollLeavesACutOrSlowPathWithinASecond) {
+  std::list<RequestForwarder> forwarders;
+  for (const NodeId voter : voters_)
+    forwarders.emplace_back(network_.GetRpc(voter, Plane::kConsensus));
+  wait_time_ = 4s;
+  reply_delay_ = 10ms;
+  network_.SetLinkDelay(leader_, rpc_.local_node(), 2s);
+  EXPECT_EQ(CallShard(), ErrorCode::kOk);
+  EXPECT_LT(call_duration_, 500ms);
+
+  network_.SetLinkDelay(leader_, rpc_.local_node(), 0s);
+  loop_.RunFor(3s);
+  EXPECT_EQ(CallShard(), ErrorCode::kOk);
+  request_count_ = 0;
+  EXPECT_EQ(CallShard(), ErrorCode::kOk);
+  EXPECT_EQ(request_count_, 1);
+
+  // The cut follows a successful ping, and precedes the reply.
+  reply_delay_ = 1s;
+  loop_.StartTimer(loop_.MakeDeadline(990ms), [this] {
+    network_.PartitionNodes({leader_}, {rpc_.local_node()});
+    reply_delay_ = 0s;
+  });
+  EXPECT_EQ(CallShard(), ErrorCode::kOk);
+  EXPECT_LT(call_duration_, 1500ms);
+}
+
+TEST_F(LeaderClientTest, AnsweredCallsCauseNoPing) {
+  reply_delay_ = 50ms;
+  for (int count = 0; count < 100; ++count) EXPECT_EQ(CallShard(), ErrorCode::kOk);
+  EXPECT_EQ(network_.GetMessageCount(), 200);
+}
+
 TEST_F(LeaderClientTest, ALongPollIsSentOnce) {
   wait_time_ = reply_delay_ = 4s;
   EXPECT_EQ(CallShard(), ErrorCode::kOk);
