@@ -80,7 +80,8 @@ Status CheckDrain(const ClusterMap& map, const NodeEntry& drained,
 }  // namespace
 
 Result<ClusterMap> CreateInitialMap(const SpaceSettings& settings,
-                                    const std::vector<NodeDescription>& nodes, NodeId first_voter) {
+                                    const std::vector<NodeDescription>& nodes, NodeId first_voter,
+                                    size_t planned_node_count) {
   const Result<FailureDomain> domain = ChooseFailureDomain(settings, nodes);
   ROSTRUM_RETURN_IF_ERROR(domain);
   ClusterMap map{.epoch = Epoch{1},
@@ -93,9 +94,9 @@ Result<ClusterMap> CreateInitialMap(const SpaceSettings& settings,
                                            node.directory_memory_bytes,
                                            node.space_directory_id,
                                            node.capacity}));
-  map.shards.resize(
-      settings.shard_count.value_or(std::clamp(DivideRoundingUp(nodes.size(), kNodesPerShard),
-                                               kMinDefaultShardCount, kMaxDefaultShardCount)));
+  map.shards.resize(settings.shard_count.value_or(
+      std::clamp(DivideRoundingUp(std::max(nodes.size(), planned_node_count), kNodesPerShard),
+                 kMinDefaultShardCount, kMaxDefaultShardCount)));
   map.controller.voters = {first_voter};
   PlaceVoters(map);
   return map;

@@ -12,7 +12,8 @@ namespace rostrum {
 
 // Chooses the failure domain, the shard count and the voters. `first_voter` leads the controller.
 Result<ClusterMap> CreateInitialMap(const SpaceSettings& settings,
-                                    const std::vector<NodeDescription>& nodes, NodeId first_voter);
+                                    const std::vector<NodeDescription>& nodes, NodeId first_voter,
+                                    size_t planned_node_count = 0);
 
 // Succeeds without a change if the request is a duplicate or is out of date.
 // Lost log entries may have used any lower one.

@@ -26,7 +26,7 @@ Task<Result<EmptyReply>> SpaceInitializer::HandleInitialize(InitializeRequest re
   const TimePoint deadline = loop.MakeDeadline(request.timeout);
   while (view_.map().epoch == Epoch{}) {
     const TimePoint start_time = loop.GetTime();
-    const Status status = co_await TryInitialize(request.expected_node_count);
+    const Status status = co_await TryInitialize(request);
     if (view_.map().epoch != Epoch{}) break;
     if (!status.ok() && (status.code() != ErrorCode::kUnavailable || loop.HasPassed(deadline)))
       co_return status;
@@ -39,7 +39,7 @@ Task<Result<EmptyReply>> SpaceInitializer::HandleInitialize(InitializeRequest re
   co_return EmptyReply{};
 }
 
-Task<Status> SpaceInitializer::TryInitialize(uint32_t expected_node_count) {
+Task<Status> SpaceInitializer::TryInitialize(const InitializeRequest& request) {
   const std::vector<NodeDescription> nodes = co_await discovery_.DiscoverAllNodes();
   if (bootstrap_) co_return co_await SendBootstrap();
   const auto initialized = std::ranges::find(nodes, true, &NodeDescription::is_initialized);
@@ -50,11 +50,12 @@ Task<Status> SpaceInitializer::TryInitialize(uint32_t expected_node_count) {
         "recovered its controller; start the other nodes with their data directories",
         initialized->contact.name, nodes.size());
   }
-  if (nodes.size() < expected_node_count) {
+  if (nodes.size() < request.expected_node_count) {
     co_return MakeError(ErrorCode::kUnavailable, "only {} of the {} expected nodes are running",
-                        nodes.size(), expected_node_count);
+                        nodes.size(), request.expected_node_count);
   }
-  Result<ClusterMap> map = CreateInitialMap(view_.settings(), nodes, rpc_.local_node());
+  Result<ClusterMap> map =
+      CreateInitialMap(view_.settings(), nodes, rpc_.local_node(), request.planned_node_count);
   ROSTRUM_CO_RETURN_IF_ERROR(map);
 
   ReserveNodeRequest reservation{.attempt = rpc_.loop().GenerateRandom()};

@@ -20,7 +20,7 @@ class SpaceInitializer {
  private:
   Task<Result<EmptyReply>> HandleInitialize(InitializeRequest request);
   // Fails with kUnavailable if a later attempt may succeed.
-  Task<Status> TryInitialize(uint32_t expected_node_count);
+  Task<Status> TryInitialize(const InitializeRequest& request);
   // Returns the error to report if no map follows.
   Task<Status> SendBootstrap();
   // Returns whether every node accepted `request`.

@@ -24,12 +24,14 @@ std::string ReadSocketName(const SpaceDirectory& space, std::string_view node_na
 }
 
 Result<SpaceStatus> InitializeSpace(const std::filesystem::path& space_path,
-                                    uint32_t expected_node_count, const CallOptions& call) {
+                                    uint32_t expected_node_count, const CallOptions& call,
+                                    uint32_t planned_node_count) {
   const TimePoint deadline = AddTimeout(Clock::now(), call.timeout);
   const auto admin = AdminClient::Connect({.space = space_path}, call);
   ROSTRUM_RETURN_IF_ERROR(admin);
   return (*admin)->Call(session::InitRequest{.expected_node_count = expected_node_count,
-                                             .timeout = GetRemainingTime(Clock::now(), deadline)});
+                                             .timeout = GetRemainingTime(Clock::now(), deadline),
+                                             .planned_node_count = planned_node_count});
 }
 
 StartupMonitor::StartupMonitor(const SpaceDirectory& space, std::set<std::string> node_names,
@@ -90,7 +92,7 @@ Result<SpaceStatus> StartupMonitor::WaitForEnoughNodes(const ExitCheck& check_ex
           return IsCancelled() || failures_.size() > failure_count;
         }};
     const uint32_t required_count = expects_all ? remaining_count : min_node_count_;
-    Result<SpaceStatus> status = InitializeSpace(space_.path(), required_count, call);
+    Result<SpaceStatus> status = InitializeSpace(space_.path(), required_count, call, node_count_);
     if (const Status readiness = status.ok() ? CheckReadyCount(*status, required_count) : Status();
         !readiness.ok()) {
       status = readiness;

@@ -25,7 +25,8 @@ std::string ReadSocketName(const SpaceDirectory& space, std::string_view node_na
 // Waits for `expected_node_count` nodes, forms the directory unless it exists, and returns when the
 // space is ready.
 Result<SpaceStatus> InitializeSpace(const std::filesystem::path& space_path,
-                                    uint32_t expected_node_count, const CallOptions& call);
+                                    uint32_t expected_node_count, const CallOptions& call,
+                                    uint32_t planned_node_count = 0);
 
 // Drains must not make a saved --min-nodes unattainable. They have left `remaining_count` of the
 // `placement_count` nodes.

@@ -48,6 +48,13 @@ TEST(JoinNodeTest, DuplicateAndDelayedRequestsHaveNoEffect) {
   EXPECT_EQ(map.nodes.at(kFirstNode).process, second.process);
 }
 
+TEST(CreateInitialMapTest, ShardCountFollowsThePlannedNodeCount) {
+  const std::vector<NodeDescription> nodes = DescribeNodes(600, 20);
+  EXPECT_EQ(CreateInitialMap({}, nodes, kFirstNode)->shards.size(), 5);
+  EXPECT_EQ(CreateInitialMap({}, nodes, kFirstNode, 2000)->shards.size(), 16);
+  EXPECT_EQ(CreateInitialMap({.shard_count = 3}, nodes, kFirstNode, 2000)->shards.size(), 3);
+}
+
 TEST(JoinNodeTest, RefusesANodeWithoutAFailureDomain) {
   ClusterMap map = CreateTestMap(3, 3);
   EXPECT_THAT(JoinNode(map, {{"new", "host"}}).message(), HasSubstr("needs --rack"));
