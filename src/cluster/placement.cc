@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
+#include <limits>
 #include <tuple>
 
 namespace rostrum {
@@ -154,6 +155,7 @@ std::optional<NodeId> ReplicaPlacer::SampleNode(const std::vector<NodeId>& nodes
 double ReplicaPlacer::EstimateCost(NodeId node, uint64_t object_size, bool balances_disks) const {
   // Disk capacity only orders the nodes that have no RAM left.
   constexpr double kDiskBytesPerRamByte = 1024;
+  if (view_.IsDegraded(node)) return std::numeric_limits<double>::infinity();
   const auto entry = loads_.find(node);
   if (entry == loads_.end() || loop_.HasPassed(entry->second.expiry)) return 0;
   const LoadReport& load = entry->second.load;
