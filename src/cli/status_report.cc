@@ -75,6 +75,7 @@ std::string DescribeNetwork(const SpaceStatus& status) {
 std::string_view GetStateName(const NodeStatus& node) {
   if (node.entry.state == NodeState::kDead) return "dead";
   if (node.is_suspect) return "suspect";
+  if (node.condition.IsDegraded()) return "degraded";
   return node.entry.state == NodeState::kDraining ? "draining" : "up";
 }
 

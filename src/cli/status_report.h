@@ -11,7 +11,7 @@
 
 namespace rostrum {
 
-// Returns "up", "draining", "suspect" or "dead".
+// Returns "up", "draining", "degraded", "suspect" or "dead".
 std::string_view GetStateName(const NodeStatus& node);
 
 // Returns the size of the space and the failures that it survives.

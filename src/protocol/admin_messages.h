@@ -9,6 +9,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/directory_messages.h"
 #include "protocol/message.h"
+#include "protocol/node_condition.h"
 #include "protocol/shutdown_messages.h"
 
 namespace rostrum {
@@ -42,6 +43,7 @@ struct NodeStatus {
   bool is_suspect = false;
   NodeUsage usage;        // Zero if the node did not answer.
   bool is_ready = false;  // The node answered, as a member of an initialized space.
+  NodeCondition condition;
 };
 
 struct GroupSummary {
@@ -76,6 +78,7 @@ struct InitRequest {
 
   uint32_t expected_node_count = 0;
   Duration timeout{};
+  uint32_t planned_node_count = 0;  // Including those that may join later. It sizes the directory.
 };
 
 struct StatusRequest {

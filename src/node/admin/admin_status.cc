@@ -54,6 +54,13 @@ std::string DescribeNodeFault(const NodeStatus& node, const SpaceSettings& setti
            FormatDuration(settings.GetSuspicionTimeout());
   if (!node.usage.disk_error.empty())
     return fmt::format("has a disk error: {:?}", node.usage.disk_error);
+  if (node.condition.IsDegraded()) {
+    return fmt::format(
+        "is degraded: its process was stalled for {}% of the time, and its neighbors' for {}%; "
+        "check "
+        "its CPU limit, swapping and the host's load",
+        node.condition.stall_percent, node.condition.neighbor_stall_percent);
+  }
   return node.is_ready ? "" : "has not answered as a member: it is starting, exiting or overloaded";
 }
 
@@ -129,7 +136,8 @@ Task<std::vector<NodeStatus>> QueryNodes(AdminContext context, TimePoint deadlin
     nodes.push_back({.entry = entry,
                      .is_suspect = context.view.snapshot().suspects.contains(node),
                      .usage = reply.ok() ? reply->usage : NodeUsage(),
-                     .is_ready = reply.ok() && reply->is_ready});
+                     .is_ready = reply.ok() && reply->is_ready,
+                     .condition = context.view.snapshot().GetCondition(node)});
   }
   co_return nodes;
 }
@@ -270,7 +278,8 @@ Task<Result<SpaceStatus>> InitializeSpace(AdminContext context, session::InitReq
                         request.expected_node_count, kMaxNodeCount);
   }
   const TimePoint deadline = context.loop.MakeDeadline(request.timeout);
-  const InitializeRequest initialization{request.expected_node_count, request.timeout};
+  const InitializeRequest initialization{request.expected_node_count, request.timeout,
+                                         request.planned_node_count};
   const Result<EmptyReply> reply =
       co_await context.rpc.Call(context.rpc.local_node(), initialization, kNoDeadline);
   ROSTRUM_CO_RETURN_IF_ERROR(reply);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "cluster/rank_reporter.h"
 #include "net/node_network.h"
 #include "node/admin/admin_service.h"
 #include "node/session/archive_handlers.h"
@@ -32,7 +33,8 @@ class ClientSession {
   // The handlers that need an initialized cluster map.
   struct Operations {
     Operations(SessionContext& context, PutServices& services)
-        : puts(context, services),
+        : rank_reporter(context.rpc, context.view),
+          puts(context, services),
           gets(context, services.holder),
           arrivals(context, services.holder),
           metadata(context),
@@ -41,6 +43,7 @@ class ClientSession {
           archives(context),
           subscriptions(context) {}
 
+    RankReporter rank_reporter;
     PutHandlers puts;
     GetHandlers gets;
     ArrivalHandlers arrivals;
