@@ -8,6 +8,7 @@
 
 #include "base/notifier.h"
 #include "protocol/cluster_map.h"
+#include "protocol/node_condition.h"
 
 namespace rostrum {
 
@@ -20,8 +21,13 @@ struct ClusterSnapshot {
   bool is_isolated = false;  // This node cannot reach most of the nodes that it probes.
   // The suspects that have been silent for long enough to be declared dead.
   boost::container::flat_set<NodeId> expired_suspects;
-  bool is_overloaded = false;  // See OverloadDetector.
+  bool is_overloaded = false;                                    // See OverloadDetector.
+  boost::container::flat_map<NodeId, NodeCondition> conditions;  // Without the default ones.
 
+  NodeCondition GetCondition(NodeId node) const {
+    const auto entry = conditions.find(node);
+    return entry == conditions.end() ? NodeCondition() : entry->second;
+  }
   bool operator==(const ClusterSnapshot&) const = default;
 };
 
@@ -51,6 +57,9 @@ class ClusterView {
     return entry != nullptr && entry->state != NodeState::kDead &&
            !snapshot_.suspects.contains(node);
   }
+
+  // True if `node` works, but much slower than others. Choose it only if no other node will do.
+  bool IsDegraded(NodeId node) const { return snapshot_.GetCondition(node).IsDegraded(); }
 
   // Returns the most recently announced leader.
   std::optional<NodeId> FindLeader(GroupId group) const {

@@ -150,7 +150,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
   void SetPlacement(const ClusterSnapshot& snapshot) {
     if (snapshot.map->controller.generation < generation_) return;
     generation_ = snapshot.map->controller.generation;
-    group_->SetPlacement(MakeRaftPlacement(snapshot, kControllerGroup));
+    group_->SetPlacement(MakeRaftPlacement(snapshot, kControllerGroup, rpc_.local_node()));
   }
 
   ChangeTask CommitChange(MapWriter::Change change) {

@@ -70,10 +70,13 @@ Task<> GossipService::RunHeartbeats() {
     const TimePoint wake_time =
         std::min({send_time, detector_.GetNextCheckTime(), next_publish_time_});
     co_await Sleep(loop_, loop_.GetTimeUntil(wake_time));
-    prober_.RecordLocalDelay(loop_.GetTime() - wake_time);
+    const Duration wake_delay = loop_.GetTime() - wake_time;
+    prober_.RecordLocalDelay(wake_delay);
     CheckLinks(wake_time);
     if (loop_.HasPassed(next_publish_time_)) PublishSnapshot();
     if (!loop_.HasPassed(send_time)) continue;
+    condition_monitor_.RecordTick(wake_delay);
+    AnnounceCondition();
     for (const auto& [node, link] : detector_.links()) {
       SendHeartbeat(node, !loop_.HasPassed(link.receive_deadline), /*is_reply=*/false);
     }
@@ -85,12 +88,24 @@ Task<> GossipService::RunHeartbeats() {
 }
 
 void GossipService::SendHeartbeat(NodeId node, bool is_receiving, bool is_reply) {
-  rpc_.Send(node, HeartbeatNotice{rpc_.local_node(), view_.local_incarnation(), map().epoch,
-                                  state_.digest(), is_receiving, is_reply});
+  HeartbeatNotice heartbeat{rpc_.local_node(), view_.local_incarnation(),
+                            map().epoch,       state_.digest(),
+                            is_receiving,      is_reply};
+  condition_monitor_.StampHeartbeat(node, heartbeat);
+  rpc_.Send(node, heartbeat);
+}
+
+void GossipService::AnnounceCondition() {
+  const NodeId node = rpc_.local_node();
+  const NodeCondition condition = condition_monitor_.GetAnnouncedCondition();
+  if (condition == view_.snapshot().GetCondition(node)) return;
+  MergeRecords(
+      {.conditions = {{node, view_.local_incarnation(), ++condition_revision_, condition}}}, node);
 }
 
 void GossipService::HandleHeartbeat(const HeartbeatNotice& heartbeat) {
   FailureDetector::Link* link = detector_.RecordHeartbeat(heartbeat, loop_.GetTime());
+  if (link != nullptr) condition_monitor_.RecordHeartbeat(heartbeat);
   if (link == nullptr) {
     // The two maps differ. The reply is also how a node learns that it was declared dead (I9).
     if (!heartbeat.is_reply)
@@ -250,6 +265,7 @@ void GossipService::MergeRecords(const GossipRecords& records, NodeId sender) {
   ScheduleFlood(sender);
   std::ranges::copy(changed.suspicions, std::back_inserter(pending_flood_->records.suspicions));
   std::ranges::copy(changed.leaders, std::back_inserter(pending_flood_->records.leaders));
+  std::ranges::copy(changed.conditions, std::back_inserter(pending_flood_->records.conditions));
   PublishSnapshot();
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "cluster/condition_monitor.h"
 #include "cluster/discovery.h"
 #include "cluster/failure_detector.h"
 #include "cluster/map_history.h"
@@ -37,6 +38,7 @@ class GossipService {
   void SendHeartbeat(NodeId node, bool is_receiving, bool is_reply);
   void CheckLinks(TimePoint scheduled_time);
   void ReportUnansweredProbes(NodeId node);
+  void AnnounceCondition();
   bool MayBeIsolated() const;
   Task<> ProbeForIsolation();
 
@@ -68,6 +70,8 @@ class GossipService {
   GossipState state_;
   FailureDetector detector_;
   PeerProber prober_;
+  ConditionMonitor condition_monitor_{rpc_, view_, detector_};
+  uint64_t condition_revision_ = 0;
   OverloadDetector overload_{view_.settings()};
   bool is_isolated_ = false;
   TimePoint next_publish_time_ = kNoDeadline;

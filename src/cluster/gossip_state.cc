@@ -20,6 +20,11 @@ GossipRecords GossipState::Merge(const GossipRecords& records, const ClusterMap&
   for (const SuspicionRecord& record : records.suspicions) {
     if (map.IsLive(record.node, record.incarnation) && MergeSuspicion(record, now)) {
       changed.suspicions.push_back(suspicions_.at(record.node).record);
+      if (changed.suspicions.back().level == SuspicionLevel::kRefuted) {
+        reported_nodes_.erase(record.node);
+      } else {
+        reported_nodes_.insert(record.node);
+      }
     }
   }
   for (const LeaderRecord& record : records.leaders) {
@@ -28,6 +33,14 @@ GossipRecords GossipState::Merge(const GossipRecords& records, const ClusterMap&
     digest_ ^= HashRecord(record) ^ (is_new ? 0 : HashRecord(entry->second));
     entry->second = record;
     changed.leaders.push_back(record);
+  }
+  for (const ConditionRecord& record : records.conditions) {
+    if (!map.IsLive(record.node, record.incarnation)) continue;
+    const auto [entry, is_new] = conditions_.try_emplace(record.node, record);
+    if (!is_new && record.revision <= entry->second.revision) continue;
+    digest_ ^= HashRecord(record) ^ (is_new ? 0 : HashRecord(entry->second));
+    entry->second = record;
+    changed.conditions.push_back(record);
   }
   return changed;
 }
@@ -55,12 +68,14 @@ bool GossipState::MergeSuspicion(SuspicionRecord record, TimePoint now) {
 }
 
 void GossipState::RemoveEndedIncarnations(const ClusterMap& map) {
-  std::erase_if(suspicions_, [&](const auto& entry) {
-    const SuspicionRecord& record = entry.second.record;
+  const auto has_ended = [&](const auto& record) {
     if (map.IsLive(record.node, record.incarnation)) return false;
     digest_ ^= HashRecord(record);
+    reported_nodes_.erase(record.node);
     return true;
-  });
+  };
+  std::erase_if(suspicions_, [&](const auto& entry) { return has_ended(entry.second.record); });
+  std::erase_if(conditions_, [&](const auto& entry) { return has_ended(entry.second); });
 }
 
 SuspicionRecord GossipState::MakeReport(NodeId node, Incarnation incarnation,
@@ -82,15 +97,20 @@ GossipRecords GossipState::ListRecords() const {
   GossipRecords records;
   for (const auto& [node, suspicion] : suspicions_) records.suspicions.push_back(suspicion.record);
   for (const auto& [group, record] : leaders_) records.leaders.push_back(record);
+  for (const auto& [node, record] : conditions_) records.conditions.push_back(record);
   return records;
 }
 
 TimePoint GossipState::FillSnapshot(ClusterSnapshot& snapshot, TimePoint now) const {
   for (const auto& [group, record] : leaders_) snapshot.leaders[group] = record.leader;
+  for (const auto& [node, record] : conditions_) {
+    if (record.condition != NodeCondition())
+      snapshot.conditions.emplace_hint(snapshot.conditions.end(), node, record.condition);
+  }
   const Duration suspicion_timeout = settings_.GetSuspicionTimeout();
   TimePoint next_change_time = kNoDeadline;
-  for (const auto& [node, suspicion] : suspicions_) {
-    if (suspicion.record.level == SuspicionLevel::kRefuted) continue;
+  for (const NodeId node : reported_nodes_) {
+    const Suspicion& suspicion = suspicions_.at(node);
     // A single report may be the fault of one link or of the observer, so the node first gets time
     // to refute it.
     const bool is_confirmed = suspicion.record.level >= SuspicionLevel::kUnanswered;

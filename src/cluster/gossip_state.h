@@ -1,9 +1,10 @@
-// The soft state that spreads without the controller: suspicions and leaders. Merging is
-// commutative and idempotent, so nodes converge whatever the order of messages.
+// The soft state that spreads without the controller: suspicions, leaders and conditions. Merging
+// is commutative and idempotent, so nodes converge whatever the order of messages.
 #pragma once
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "cluster/cluster_view.h"
@@ -34,14 +35,22 @@ struct LeaderRecord {
   NodeId leader{};
 };
 
+struct ConditionRecord {
+  NodeId node{};
+  Incarnation incarnation{};
+  uint64_t revision = 0;  // Only `node` increments it.
+  NodeCondition condition;
+};
+
 struct GossipRecords {
   std::vector<SuspicionRecord> suspicions;
   std::vector<LeaderRecord> leaders;
+  std::vector<ConditionRecord> conditions;
 
-  bool IsEmpty() const { return suspicions.empty() && leaders.empty(); }
+  bool IsEmpty() const { return suspicions.empty() && leaders.empty() && conditions.empty(); }
 };
 
-// Has at most one record per live node and one per group.
+// Has at most one record of each kind per live node, and one per group.
 class GossipState {
  public:
   explicit GossipState(const SpaceSettings& settings) : settings_(settings) {}
@@ -58,7 +67,8 @@ class GossipState {
   // Equal on two nodes that have the same records.
   uint64_t digest() const { return digest_; }
 
-  // Sets the leaders and suspects of `snapshot`, and returns the time at which they next change.
+  // Sets the leaders, suspects and conditions of `snapshot`, and returns the time at which they
+  // next change.
   TimePoint FillSnapshot(ClusterSnapshot& snapshot, TimePoint now) const;
 
  private:
@@ -71,7 +81,9 @@ class GossipState {
 
   SpaceSettings settings_;
   std::map<NodeId, Suspicion> suspicions_;
+  std::set<NodeId> reported_nodes_;  // Those of `suspicions_` that have not refuted.
   std::map<GroupId, LeaderRecord> leaders_;
+  std::map<NodeId, ConditionRecord> conditions_;
   uint64_t digest_ = 0;
 };
 

@@ -21,6 +21,9 @@ struct HeartbeatNotice {
   uint64_t gossip_digest = 0;
   bool is_receiving = false;  // The receiver's heartbeats reach the sender.
   bool is_reply = false;      // Answers a node that the sender does not consider a neighbor.
+  Duration send_time{};       // On the sender's monotonic clock.
+  // The `send_time` of the receiver's latest heartbeat, plus the time since the sender received it.
+  std::optional<Duration> echo_time;
 };
 
 // Floods what the sender has just learned.
@@ -110,6 +113,7 @@ struct InitializeRequest {
 
   uint32_t expected_node_count = 0;
   Duration timeout{};
+  uint32_t planned_node_count = 0;  // See session::InitRequest.
 };
 
 // Commits the process to one attempt at initialization, or releases it. Fails with kAlreadyExists

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/log.h"
+#include "cluster/idle_voter_recruiter.h"
 #include "cluster/map_changes.h"
 #include "cluster/recovery_messages.h"
 #include "protocol/directory_messages.h"
@@ -114,6 +115,7 @@ Supervisor::Supervisor(Rpc& rpc, ClusterView& view, MapWriter& writer)
   RenewStoppingLease();
   tasks_.Spawn(DeclareDeaths());
   tasks_.Spawn(SupervisePhase());
+  tasks_.Spawn(RecruitIdleVoters(rpc, view, writer));
   for (const GroupId group : map().ListGroups()) {
     tasks_.Spawn(SuperviseGroup(group));
     tasks_.Spawn(ReadmitStalledLearners(group));

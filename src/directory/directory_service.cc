@@ -117,10 +117,13 @@ class DirectoryServiceImpl : public DirectoryService {
   }
 
   Task<> FollowClusterMap() {
-    std::tuple<Epoch, Incarnation, decltype(ClusterSnapshot::suspects), bool> handled_state;
+    std::tuple<Epoch, Incarnation, decltype(ClusterSnapshot::suspects), bool,
+               decltype(ClusterSnapshot::conditions)>
+        handled_state;
     while (true) {
       const std::tuple current_state(view_.map().epoch, view_.local_incarnation(),
-                                     view_.snapshot().suspects, view_.snapshot().is_overloaded);
+                                     view_.snapshot().suspects, view_.snapshot().is_overloaded,
+                                     view_.snapshot().conditions);
       if (shards_.empty() || current_state != handled_state) UpdateShards();
       handled_state = current_state;
       co_await view_.WaitForChange();
@@ -140,7 +143,7 @@ class DirectoryServiceImpl : public DirectoryService {
       if (!is_placed_here && !shards_.contains(id)) continue;
 
       raft::Group& group = OpenShard(id).group();
-      group.SetPlacement(MakeRaftPlacement(view_.snapshot(), id));
+      group.SetPlacement(MakeRaftPlacement(view_.snapshot(), id, view_.local_node()));
       if (!map.is_ready && voters.front() == view_.local_node()) group.Bootstrap();
       if (map.shards[index].founding_state == FoundingState::kFounding &&
           voters.front() == view_.local_node()) {

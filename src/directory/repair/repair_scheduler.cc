@@ -123,8 +123,8 @@ std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id) {
   // A node whose own copy has failed replaces it only if no other node is drawn.
   const auto estimate_cost = [&](NodeId node) {
     const auto replica = std::ranges::find(replicas, node, &Replica::node);
-    return std::pair(replica != replicas.end() && replica->condition != CopyCondition::kIntact,
-                     EstimateTargetLoad(node, size));
+    return std::tuple(replica != replicas.end() && replica->condition != CopyCondition::kIntact,
+                      context_.view().IsDegraded(node), EstimateTargetLoad(node, size));
   };
   std::optional<NodeId> best_node;
   for (int sample_index = 0; sample_index < kTargetSampleCount; ++sample_index) {

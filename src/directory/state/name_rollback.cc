@@ -147,7 +147,9 @@ bool TracksStepsAsIntegers(const SequenceSteps& steps) {
 
 // The same for the integers of releases 0.1 and 0.2, which tracked none.
 bool HasOnlyUntrackedStepsAsIntegers(const NameRow& name) {
-  if (!name.details->sequence_steps->runs.empty() || !GetHighestInteger(name) || name.steps.GetRunCount() == 0) return false;
+  if (!name.details->sequence_steps->runs.empty() || !GetHighestInteger(name) ||
+      name.steps.GetRunCount() == 0)
+    return false;
   return name.sequences.GetFirstNumber() == name.steps.GetFirstNumber() &&
          std::ranges::all_of(name.sequences.ListRuns(), [&](const NumberRun& run) {
            return name.steps.Contains(run.first) && name.steps.Contains(run.last);
@@ -293,7 +295,8 @@ void RollBackHistory(Catalog& catalog, NameId name, int64_t step, ShardRules rul
   if (row.details->sequence_steps.size() == 0 && !GetHighestInteger(row) &&
       row.details->event_sequences->entries.empty())
     return;
-  const bool uses_steps_as_integers = TracksStepsAsIntegers(row.details->sequence_steps.GetValue()) ||
+  const bool uses_steps_as_integers =
+      TracksStepsAsIntegers(row.details->sequence_steps.GetValue()) ||
       (rules >= ShardRules::kRelease4 && HasOnlyUntrackedStepsAsIntegers(row));
   EraseTrackedSequences(catalog, name, step, spared_ids, rules);
   ForgetUntrackedEventSequences(catalog, name, step);

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "cluster/map_writer.h"
+
+namespace rostrum {
+
+// Runs on the controller's leader for ever. When every voter of a group runs ranks, it replaces one
+// by a node that runs none, which then leads the group.
+Task<> RecruitIdleVoters(Rpc& rpc, ClusterView& view, MapWriter& writer);
+
+}  // namespace rostrum
