@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/sorted_maps.h"
+
 namespace rostrum {
 
 Task<bool> IsProcessRunning(Rpc& rpc, NodeEntry entry, Endpoint other_endpoint,
@@ -34,22 +36,26 @@ NodeDescription Discovery::DescribeLocalNode() const {
 }
 
 void Discovery::UpdateEndpoints(const ClusterMap& map) {
-  for (const auto& [node, entry] : map.nodes) {
-    const NodeEntry* previous = view_.map().FindNode(node);
-    // A process that rejoins keeps its endpoint, but a stale one may have replaced it meanwhile.
-    const bool is_unchanged = previous != nullptr && previous->process == entry.process &&
-                              previous->incarnation == entry.incarnation;
-    if (node == rpc_.local_node() || is_unchanged) continue;
-    // The first map after a cold start lists the processes of the previous run.
-    const auto unmapped = unmapped_endpoints_.find(node);
-    if (unmapped == unmapped_endpoints_.end() || unmapped->second == entry.contact.endpoint ||
-        previous != nullptr) {
-      unmapped_endpoints_.erase(node);
-      rpc_.SetEndpoint(node, entry.contact.endpoint);
-    } else if (conflicting_nodes_.insert(node).second) {
-      tasks_.Spawn(ResolveConflict(node, entry));
-    }
-  }
+  VisitEntryPairs(view_.map().nodes, map.nodes,
+                  [&](NodeId node, const NodeEntry* previous, const NodeEntry* current) {
+                    if (current == nullptr) return;
+                    const NodeEntry& entry = *current;
+                    // A process that rejoins keeps its endpoint, but a stale one may have replaced
+                    // it meanwhile.
+                    const bool is_unchanged = previous != nullptr &&
+                                              previous->process == entry.process &&
+                                              previous->incarnation == entry.incarnation;
+                    if (node == rpc_.local_node() || is_unchanged) return;
+                    // The first map after a cold start lists the processes of the previous run.
+                    const auto unmapped = unmapped_endpoints_.find(node);
+                    if (unmapped == unmapped_endpoints_.end() ||
+                        unmapped->second == entry.contact.endpoint || previous != nullptr) {
+                      unmapped_endpoints_.erase(node);
+                      rpc_.SetEndpoint(node, entry.contact.endpoint);
+                    } else if (conflicting_nodes_.insert(node).second) {
+                      tasks_.Spawn(ResolveConflict(node, entry));
+                    }
+                  });
 }
 
 void Discovery::LearnEndpoint(NodeId node, const Endpoint& endpoint) {

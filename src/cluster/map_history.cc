@@ -5,8 +5,8 @@
 namespace rostrum {
 namespace {
 
-// About 100 KB of memory.
-constexpr size_t kMaxDeltaEntryCount = 512;
+// About 100 KB of memory. A larger space keeps the deltas of a restart of every node.
+constexpr size_t kMinDeltaEntryCount = 512;
 
 size_t CountEntries(const MapDelta& delta) {
   return 1 + delta.changes.nodes.size() + delta.changes.streams.size() +
@@ -21,7 +21,7 @@ bool MapHistory::ApplyDelta(const MapDelta& delta) {
   if (!ApplyMapDelta(*map, delta)) return false;
   map_ = std::move(map);
   delta_entry_count_ += CountEntries(deltas_.emplace_back(delta));
-  while (delta_entry_count_ > kMaxDeltaEntryCount) {
+  while (delta_entry_count_ > kMinDeltaEntryCount + map_->nodes.size()) {
     delta_entry_count_ -= CountEntries(deltas_.front());
     deltas_.pop_front();
   }

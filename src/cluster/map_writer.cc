@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "base/errors.h"
 #include "cluster/membership_messages.h"
@@ -15,6 +16,7 @@ namespace {
 constexpr size_t kMaxPendingChangeCount = kMaxNodeCount;
 // Each node copies the map for every epoch, so epochs are spaced in proportion to its size.
 constexpr Duration kEpochIntervalPerNode = std::chrono::microseconds(50);
+constexpr size_t kMaxMovedEntryCount = 100'000;  // In one step of the loop.
 
 Task<Result<MapChangeReply>> AwaitReply(Future<Result<MapChangeReply>> reply) {
   co_await reply.Wait();
@@ -79,12 +81,11 @@ Task<> MapWriter::CommitBatches() {
   while (!pending_.empty()) {
     const auto batch_size = std::ssize(pending_);
     const Epoch base_epoch = map().epoch;
-    Bytes command = Encode(PrepareCommand());
-    const Result<Bytes> result = co_await group_.Propose(std::move(command));
+    const ControllerCommand command = co_await PrepareCommand(batch_size);
+    const Result<Bytes> result = co_await group_.Propose(Encode(command));
     const Status commit_status =
         result.ok() ? DecodeResult<EmptyReply>(*result).status() : result.status();
-    if (map().epoch != published_epoch_) rpc_.Send(rpc_.local_node(), PublishMapNotice{map()});
-    published_epoch_ = map().epoch;
+    PublishMap(commit_status.ok() ? &command.delta : nullptr);
     for (const PendingChange& pending : std::span(pending_).first(batch_size)) {
       const Status& status = commit_status.ok() ? pending.status : commit_status;
       MapChangeReply reply{rpc_.local_node(), map().epoch, map().phase_epoch};
@@ -97,11 +98,27 @@ Task<> MapWriter::CommitBatches() {
   }
 }
 
-ControllerCommand MapWriter::PrepareCommand() {
+void MapWriter::PublishMap(const MapDelta* delta) {
+  const Epoch previous_epoch = std::exchange(published_epoch_, map().epoch);
+  if (previous_epoch == map().epoch) return;
+  if (delta != nullptr && previous_epoch != Epoch{} && delta->base_epoch == previous_epoch) {
+    rpc_.Send(rpc_.local_node(), GossipNotice{rpc_.local_node(), map().epoch, {*delta}});
+  } else {
+    rpc_.Send(rpc_.local_node(), PublishMapNotice{map()});
+  }
+}
+
+Task<ControllerCommand> MapWriter::PrepareCommand(size_t batch_size) {
   ControllerCommand command;
   ClusterMap next = map();
   next.epoch = GetSuccessor(map().epoch);
-  for (PendingChange& pending : pending_) {
+  for (size_t index = 0, node_count = next.nodes.size(); index < batch_size; ++index) {
+    // Each new node moves half of the entries. Only this writer changes the committed map.
+    if (node_count > 0 && next.nodes.size() > node_count + kMaxMovedEntryCount / node_count) {
+      node_count = next.nodes.size();
+      co_await Sleep(rpc_.loop(), Duration());
+    }
+    PendingChange& pending = pending_[index];
     if (const Edit* edit = std::get_if<Edit>(&pending.change)) {
       pending.status = (*edit)(next);
     } else {
@@ -113,7 +130,7 @@ ControllerCommand MapWriter::PrepareCommand() {
   next.epoch = map().epoch;
   if (next != map()) next.epoch = next_epoch;
   command.delta = ComputeMapDelta(map(), next);
-  return command;
+  co_return command;
 }
 
 void MapWriter::PrepareStreamChange(PendingChange& pending, ClusterMap& next,

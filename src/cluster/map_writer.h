@@ -40,7 +40,9 @@ class MapWriter {
   };
 
   Task<> CommitBatches();
-  ControllerCommand PrepareCommand();
+  // Passes the map to the control plane. `delta` is the one that has led to it, if that is known.
+  void PublishMap(const MapDelta* delta);
+  Task<ControllerCommand> PrepareCommand(size_t batch_size);
   void PrepareStreamChange(PendingChange& pending, ClusterMap& next,
                            std::vector<RequestOutcome>& new_outcomes) const;
 

@@ -10,6 +10,7 @@ struct RingNode {
   DomainId domain{};
   uint64_t position = 0;
   NodeId node{};
+  bool is_dead = false;
 
   auto operator<=>(const RingNode&) const = default;
 };
@@ -19,7 +20,8 @@ std::vector<RingNode> ShuffleWithinDomains(const ClusterMap& map, uint64_t seed)
   std::vector<RingNode> nodes;
   nodes.reserve(map.nodes.size());
   for (const auto& [node, entry] : map.nodes) {
-    nodes.push_back({entry.domain, MixBits(ToInteger(node) + seed), node});
+    nodes.push_back(
+        {entry.domain, MixBits(ToInteger(node) + seed), node, entry.state == NodeState::kDead});
   }
   std::sort(nodes.begin(), nodes.end());
   return nodes;
@@ -51,8 +53,7 @@ std::vector<NodeId> SelectNeighbors(const ClusterMap& map, NodeId node) {
   for (uint64_t ring_index = 0; ring_index < kMaxNeighborCount / 2; ++ring_index) {
     std::vector<RingNode> ring = BuildRing(map, ring_index);
     const uint64_t origin = std::ranges::find(ring, node, &RingNode::node)->position;
-    std::erase_if(
-        ring, [&](const RingNode& other) { return other.node == node || map.IsDead(other.node); });
+    std::erase_if(ring, [&](const RingNode& other) { return other.node == node || other.is_dead; });
     const auto [successor, predecessor] = std::ranges::minmax(
         ring, {}, [&](const RingNode& other) { return other.position - origin; });
     for (const NodeId neighbor : {successor.node, predecessor.node}) {
@@ -64,8 +65,7 @@ std::vector<NodeId> SelectNeighbors(const ClusterMap& map, NodeId node) {
 
 std::vector<NodeId> SampleNodes(const ClusterMap& map, NodeId node, size_t count, uint64_t seed) {
   std::vector<RingNode> nodes = ShuffleWithinDomains(map, seed);
-  std::erase_if(
-      nodes, [&](const RingNode& other) { return other.node == node || map.IsDead(other.node); });
+  std::erase_if(nodes, [&](const RingNode& other) { return other.node == node || other.is_dead; });
   for (size_t index = 0; index < nodes.size(); ++index) {
     const bool continues_domain = index > 0 && nodes[index].domain == nodes[index - 1].domain;
     nodes[index].position = continues_domain ? nodes[index - 1].position + 1 : 0;

@@ -1,6 +1,8 @@
 #include "cluster/supervisor.h"
 
 #include <algorithm>
+#include <iterator>
+#include <span>
 
 #include "base/errors.h"
 #include "base/log.h"
@@ -19,6 +21,9 @@ constexpr int kRestartGraceTimeouts = 8;   // Since the latest node came back.
 constexpr int kRecoveryGraceTimeouts = 4;  // Restarted voters first replay their logs.
 constexpr int kStalledLearnerTimeouts = 15;
 constexpr int kExitGraceTimeouts = 30;
+
+// Bounds one step of the loop, and the rate of probes while most nodes are absent.
+constexpr size_t kProbeBatchSize = 256;
 
 using ActiveVoters = decltype(GroupPlacement::active_voters);
 
@@ -218,14 +223,34 @@ Task<std::vector<NodeEntry>> Supervisor::AwaitRestartedNodes() {
   while (!absent_nodes.empty() && !loop_.HasPassed(deadline) && map().phase_epoch == phase_epoch) {
     co_await Sleep(loop_, suspicion_timeout_ / 4);
     const size_t previous_count = absent_nodes.size();
-    auto probe = FindSilentNodes(rpc_, map(), std::exchange(absent_nodes, {}), suspicion_timeout_);
-    silent_entries = co_await probe;
+    // A node that has rejoined since the cold start began needs no probe.
+    std::erase_if(absent_nodes,
+                  [&](NodeId node) { return map().nodes.at(node).join_epoch >= phase_epoch; });
+    silent_entries.clear();
+    std::vector<Task<std::vector<NodeEntry>>> batches;
+    for (size_t offset = 0; offset < absent_nodes.size(); offset += kProbeBatchSize) {
+      const auto nodes =
+          std::span(absent_nodes)
+              .subspan(offset, std::min(kProbeBatchSize, absent_nodes.size() - offset));
+      batches.push_back(
+          ProbeBatch({nodes.begin(), nodes.end()}, std::ssize(batches) * suspicion_timeout_ / 4));
+    }
+    const auto results = co_await RunAll(loop_, std::move(batches));
+    for (const std::vector<NodeEntry>& entries : results)
+      std::ranges::copy(entries, std::back_inserter(silent_entries));
+    absent_nodes.clear();
     for (const NodeEntry& entry : silent_entries) absent_nodes.push_back(entry.contact.GetId());
     if (HasSurvivingMajority(map(), absent_nodes)) co_return std::vector<NodeEntry>();
     if (absent_nodes.size() < previous_count)
       deadline = loop_.MakeDeadline(kRestartGraceTimeouts * failure_timeout_);
   }
   co_return silent_entries;
+}
+
+Task<std::vector<NodeEntry>> Supervisor::ProbeBatch(std::vector<NodeId> nodes, Duration delay) {
+  if (delay > Duration::zero()) co_await Sleep(loop_, delay);
+  auto probe = FindSilentNodes(rpc_, map(), std::move(nodes), suspicion_timeout_);
+  co_return co_await probe;
 }
 
 Task<> Supervisor::SuperviseGroup(GroupId group) {

@@ -28,6 +28,8 @@ class Supervisor {
   Task<> SupervisePhase();
   // Returns the nodes that have stayed silent for the whole grace period.
   Task<std::vector<NodeEntry>> AwaitRestartedNodes();
+  // Returns those of `nodes` that are silent after `delay`.
+  Task<std::vector<NodeEntry>> ProbeBatch(std::vector<NodeId> nodes, Duration delay);
   Task<> SuperviseGroup(GroupId group);
   Task<bool> CanVotersElectLeader(GroupId group);
   Task<> ReadmitStalledLearners(GroupId group);

@@ -1,10 +1,11 @@
 #include "cluster/voter_placement.h"
 
 #include <algorithm>
-#include <map>
 #include <numeric>
 #include <set>
 #include <tuple>
+#include <unordered_map>
+#include <utility>
 
 namespace rostrum {
 namespace {
@@ -30,8 +31,9 @@ bool LacksVoterDomains(const ClusterMap& map) {
   std::set<DomainId> domains;
   for (const auto& [node, entry] : map.nodes) {
     if (entry.state == NodeState::kUp && entry.voter_fault.empty()) domains.insert(entry.domain);
+    if (domains.size() > 2 * size_t{map.tolerated_failures}) return false;
   }
-  return domains.size() <= 2 * size_t{map.tolerated_failures};
+  return true;
 }
 
 class VoterSelector {
@@ -50,7 +52,8 @@ class VoterSelector {
   size_t ChooseVoterCount(uint32_t tolerated_failures) {
     const size_t min_count = 2 * size_t{tolerated_failures} + 1;
     if (candidates_.size() < min_count + 2) return candidates_.size() < min_count ? 0 : min_count;
-    if (domain_loads_.size() < min_count) return min_count + 2;
+    if (domain_loads_.size() < min_count || domain_loads_.size() >= min_count + 2)
+      return min_count + 2;
 
     SelectCandidates({}, min_count + 2);
     std::vector<size_t> counts;
@@ -81,28 +84,44 @@ class VoterSelector {
 
  private:
   std::vector<const Candidate*> SelectCandidates(const GroupPlacement& placement, size_t count) {
-    for (Candidate& candidate : candidates_)
-      candidate.load.selected_count = candidate.domain_load->selected_count = 0;
-    std::vector<const Candidate*> selected;
-    while (selected.size() < count) {
-      Candidate& best = *std::ranges::min_element(candidates_, {}, [&](const Candidate& candidate) {
-        return std::tuple(candidate.load.selected_count,
-                          std::ranges::count(placement.stalled_learners, candidate.node),
-                          candidate.domain_load->selected_count,
-                          FindIndex(placement.voters, candidate.node), candidate.load.voter_count,
-                          candidate.domain_load->voter_count);
-      });
-      ++best.load.selected_count;
-      ++best.domain_load->selected_count;
-      selected.push_back(&best);
+    for (Candidate* candidate : std::exchange(selected_, {}))
+      candidate->load.selected_count = candidate->domain_load->selected_count = 0;
+    while (selected_.size() < count) {
+      Candidate* best = selected_.emplace_back(&FindBestCandidate(placement));
+      ++best->load.selected_count;
+      ++best->domain_load->selected_count;
     }
-    return selected;
+    return {selected_.begin(), selected_.end()};
+  }
+
+  Candidate& FindBestCandidate(const GroupPlacement& placement) {
+    // The scan would find the same voter, so a group that needs no replacement visits no other
+    // node.
+    for (const NodeId voter : placement.voters) {
+      Candidate* candidate = FindCandidate(voter);
+      if (candidate != nullptr && candidate->domain_load->selected_count == 0 &&
+          std::ranges::count(placement.stalled_learners, voter) == 0) {
+        return *candidate;
+      }
+    }
+    return *std::ranges::min_element(candidates_, {}, [&](const Candidate& candidate) {
+      return std::tuple(candidate.load.selected_count,
+                        std::ranges::count(placement.stalled_learners, candidate.node),
+                        candidate.domain_load->selected_count,
+                        FindIndex(placement.voters, candidate.node), candidate.load.voter_count,
+                        candidate.domain_load->voter_count);
+    });
+  }
+
+  Candidate* FindCandidate(NodeId node) {
+    const auto candidate = std::ranges::lower_bound(candidates_, node, {}, &Candidate::node);
+    return candidate == candidates_.end() || candidate->node != node ? nullptr : &*candidate;
   }
 
   void AddLoad(const std::vector<NodeId>& voters, int increment) {
     for (const NodeId voter : voters) {
-      const auto candidate = std::ranges::lower_bound(candidates_, voter, {}, &Candidate::node);
-      if (candidate == candidates_.end() || candidate->node != voter) continue;
+      Candidate* candidate = FindCandidate(voter);
+      if (candidate == nullptr) continue;
       for (Load* load : {&candidate->load, candidate->domain_load}) {
         load->voter_count += increment;
         if (voter == voters.front()) load->leader_count += increment;
@@ -110,8 +129,9 @@ class VoterSelector {
     }
   }
 
-  std::map<DomainId, Load> domain_loads_;
+  std::unordered_map<DomainId, Load> domain_loads_;
   std::vector<Candidate> candidates_;  // In id order.
+  std::vector<Candidate*> selected_;   // By the last SelectCandidates.
 };
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <boost/pfr/tuple_size.hpp>
 
+#include "base/sorted_maps.h"
+
 namespace rostrum {
 namespace {
 
@@ -22,10 +24,10 @@ void CopyScalarFields(const ClusterMap& source, ClusterMap& destination) {
 template <typename Map>
 Map SelectChangedEntries(const Map& base, const Map& target) {
   Map changed;
-  for (const auto& entry : target) {
-    const auto previous = base.find(entry.first);
-    if (previous == base.end() || *previous != entry) changed.insert(changed.end(), entry);
-  }
+  VisitEntryPairs(base, target, [&](const auto& key, const auto* previous, const auto* value) {
+    if (value != nullptr && (previous == nullptr || *previous != *value))
+      changed.emplace_hint(changed.end(), key, *value);
+  });
   return changed;
 }
 
@@ -50,7 +52,14 @@ MapDelta ComputeMapDelta(const ClusterMap& base, const ClusterMap& target) {
 bool ApplyMapDelta(ClusterMap& map, const MapDelta& delta) {
   if (delta.base_epoch != map.epoch) return false;
   CopyScalarFields(delta.changes, map);
-  for (const auto& [node, entry] : delta.changes.nodes) map.nodes[node] = entry;
+  // Each single insertion would move half of the entries.
+  decltype(map.nodes) new_nodes;
+  for (const auto& [node, entry] : delta.changes.nodes) {
+    const auto existing = map.nodes.find(node);
+    (existing == map.nodes.end() ? new_nodes[node] : existing->second) = entry;
+  }
+  if (!new_nodes.empty())
+    map.nodes.insert(boost::container::ordered_unique_range, new_nodes.begin(), new_nodes.end());
   for (const auto& [stream, entry] : delta.changes.streams) map.streams[stream] = entry;
   for (const std::string& stream : delta.removed_streams) map.streams.erase(stream);
   for (const auto& [group, placement] : delta.changed_placements) {

@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "base/sorted_maps.h"
+
 namespace rostrum {
 namespace {
 
@@ -9,15 +11,14 @@ namespace {
 template <typename Map, typename Changes>
 void CollectChanges(const Map& old_entries, const Map& new_entries, auto project,
                     Changes& changes) {
-  for (const auto& [key, value] : old_entries) {
-    if (!new_entries.contains(key)) changes[key] = std::nullopt;
-  }
-  for (const auto& [key, value] : new_entries) {
-    const auto old_entry = old_entries.find(key);
-    if (old_entry == old_entries.end() || project(old_entry->second) != project(value)) {
-      changes[key] = project(value);
-    }
-  }
+  VisitEntryPairs(old_entries, new_entries,
+                  [&](const auto& key, const auto* previous, const auto* value) {
+                    if (value == nullptr) {
+                      changes[key] = std::nullopt;
+                    } else if (previous == nullptr || project(*previous) != project(*value)) {
+                      changes[key] = project(*value);
+                    }
+                  });
 }
 
 UpdateMapCommand::Node ProjectNode(const NodeEntry& entry) {
