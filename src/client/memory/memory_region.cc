@@ -1,5 +1,6 @@
 #include "client/memory/memory_region.h"
 
+#include <malloc.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -8,6 +9,7 @@
 
 #include "base/errors.h"
 #include "base/tuning.h"
+#include "client/memory/idle_cleanup.h"
 #include "client/memory/object_encoding.h"
 
 namespace rostrum::client {
@@ -15,11 +17,40 @@ namespace {
 
 // The private region that the process released last. Reusing it saves faulting in and zeroing new
 // pages, which takes longer than the copy into them. It has no mutex, so a fork needs no handler.
-std::atomic<MemoryRegion*> spare_region = nullptr;
+class SpareRegion final : public IdleCleanup {
+ public:
+  std::unique_ptr<MemoryRegion> Exchange(std::unique_ptr<MemoryRegion> region) {
+    return std::unique_ptr<MemoryRegion>(region_.exchange(region.release()));
+  }
 
-std::unique_ptr<MemoryRegion> ExchangeSpareRegion(std::unique_ptr<MemoryRegion> region) {
-  return std::unique_ptr<MemoryRegion>(spare_region.exchange(region.release()));
-}
+ private:
+  void CleanUp() override { Exchange(nullptr); }
+
+  std::atomic<MemoryRegion*> region_ = nullptr;
+};
+
+// glibc keeps freed memory resident while any later allocation is alive.
+class HeapTrimmer final : public IdleCleanup {
+ public:
+  void RecordAllocation(uint64_t size) {
+    const uint64_t byte_count = byte_count_ += size;
+    if (byte_count > peak_byte_count_) peak_byte_count_ = byte_count;
+  }
+
+  void RecordRelease(uint64_t size) {
+    constexpr uint64_t kMinTrimmedBytes = 16 * kMiB;
+    if ((byte_count_ -= size) + kMinTrimmedBytes < peak_byte_count_) ScheduleCleanup();
+  }
+
+ private:
+  void CleanUp() override {
+    peak_byte_count_ = byte_count_.load();
+    malloc_trim(0);
+  }
+
+  std::atomic<uint64_t> byte_count_ = 0;
+  std::atomic<uint64_t> peak_byte_count_ = 0;  // Since the last trim.
+};
 
 void ReleasePrivateRegion(MemoryRegion* released_region) {
   // The spare region counts as resident until the kernel needs its pages.
@@ -31,7 +62,8 @@ void ReleasePrivateRegion(MemoryRegion* released_region) {
   const MutableByteView bytes = region->bytes;
   if (bytes.size() > kMaxSpareBytes) return;
   if (bytes.size() < kMinReclaimableBytes || madvise(bytes.data(), bytes.size(), MADV_FREE) == 0) {
-    ExchangeSpareRegion(std::move(region));
+    GetProcessCleanup<SpareRegion>().Exchange(std::move(region));
+    GetProcessCleanup<SpareRegion>().ScheduleCleanup();
   }
 }
 
@@ -59,14 +91,28 @@ Status MapAnonymousPages(MutableByteView range) {
   return {};
 }
 
+void DiscardPages(ByteView range) {
+  const auto page_size = static_cast<uintptr_t>(sysconf(_SC_PAGESIZE));
+  const auto address = reinterpret_cast<uintptr_t>(range.data());
+  const uintptr_t padding_size = AlignUp(address, page_size) - address;
+  if (range.size() < padding_size + page_size) return;
+  madvise(const_cast<std::byte*>(range.data()) + padding_size,
+          (range.size() - padding_size) / page_size * page_size, MADV_DONTNEED);
+}
+
 Result<MemoryRegion> AllocatePrivateMemory(uint64_t size) {
   if (size < kHugePageBytes) {
     void* data = std::aligned_alloc(kArrayAlignment, AlignUp(size + 1, kArrayAlignment));
     if (data == nullptr) return MakeSystemError(fmt::format("allocate {} bytes", size));
-    return MemoryRegion{{static_cast<std::byte*>(data), size}, {data, std::free}};
+    GetProcessCleanup<HeapTrimmer>().RecordAllocation(size);
+    const auto release = [size](void* pointer) {
+      std::free(pointer);
+      GetProcessCleanup<HeapTrimmer>().RecordRelease(size);
+    };
+    return MemoryRegion{{static_cast<std::byte*>(data), size}, {data, release}};
   }
   const uint64_t capacity = AlignUp(size, kHugePageBytes);
-  std::unique_ptr<MemoryRegion> region = ExchangeSpareRegion(nullptr);
+  std::unique_ptr<MemoryRegion> region = GetProcessCleanup<SpareRegion>().Exchange(nullptr);
   if (!region || region->bytes.size() < capacity ||
       region->bytes.size() > capacity + capacity / 4) {
     region.reset();
