@@ -28,6 +28,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Failure detection without the controller](failure-detection.md)
 - [The pause after a silent failure](failure-pause.md)
 - [False suspicions and elections sustained an overload](overload-feedback.md)
+- [Slow leaders, degraded nodes and cut paths](degraded-nodes.md)
+- [The cost of a membership change at 10,000 nodes](membership-at-10000-nodes.md)
 - [What lets `down` report success](down-evidence.md)
 
 ## Directory (`directory`)

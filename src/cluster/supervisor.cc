@@ -233,7 +233,7 @@ Task<std::vector<NodeEntry>> Supervisor::AwaitRestartedNodes() {
           std::span(absent_nodes)
               .subspan(offset, std::min(kProbeBatchSize, absent_nodes.size() - offset));
       batches.push_back(
-          ProbeBatch({nodes.begin(), nodes.end()}, std::ssize(batches) * suspicion_timeout_ / 4));
+          ProbeBatch({nodes.begin(), nodes.end()}, std::ssize(batches) * suspicion_timeout_ / 16));
     }
     const auto results = co_await RunAll(loop_, std::move(batches));
     for (const std::vector<NodeEntry>& entries : results)

@@ -1,0 +1,32 @@
+# Slow leaders, degraded nodes and cut paths
+
+## Problem
+
+A shard's leader that was stopped for 35 ms of every 40 answered every heartbeat, so it kept its shards, and `status` named nothing. A subscriber whose path to one leader was cut got its events 5.5 s late.
+On separate machines, the worst hand-off during a repair was between two nodes that led shards, while 136 nodes had no ranks.
+
+## Who decides that a node is slow
+
+| Option (by reasoning; the last was built) | Verdict |
+| --- | --- |
+| The leader resigns when followers answer over 150 ms late | A throttled leader delays each answer by at most 35 ms. It is kept for links, from the round trips of heartbeats, which cost no message. |
+| Compare the lateness of heartbeat timers with the neighbors' | Nodes on one host wake at the same instant, so the last to be scheduled is late every time. Eight samples a second are also too few on a noisy host. |
+| The scheduler's wait time from `/proc` | It misses SIGSTOP and swapping, and reading it is a filesystem call on a loop. |
+| **Late timers only trigger a self-test, which the neighbors run at the same time** | Chosen. It counts stalls of over 12 ms, which an ordinary run queue rarely causes, and needs two failed tests. |
+
+The result is one gossip record per node, not a field of the map: it must spread without the controller, whose leader may be the slow node. Raft is unchanged. Its leader already yields to the first
+voter of the placement, so each member reorders that list from the records.
+
+A congested link moves leaderships but is not reported as a fault, because a healthy consumer's link is full in every burst.
+
+## Leaderships and ranks
+
+With 86% of the nodes running ranks, half of the groups have no idle voter, so a preference alone is not enough. Flooding every node's flag would cost a thousand floods per stage, so only voters announce it, and
+the controller samples 64 nodes for a replacement.
+
+**Wrong guess.** With one flag, a stage's start passed two of five leaderships to voters whose own flag arrived milliseconds later. A leader's ranks now count 2 s after another voter's.
+
+## A cut path during a long poll
+
+Shortening the poll to 400 ms would multiply every subscription's requests by ten. Instead a node pings a leader only while none of its calls to it has been answered for 200 ms, once for all of them. Simulated, a long poll
+behind a cut or a 2 s delay is answered within 0.5 s. Before, its first resend came after 4.8 s.
