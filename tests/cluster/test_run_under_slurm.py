@@ -87,6 +87,21 @@ def test_srun_avoids_a_crashed_host_and_one_that_the_job_lost_earlier(site, comm
     assert set(result.stdout.split()) == {"h3", "h4"}
 
 
+def test_automatic_name_count_follows_the_hosts_that_remain(site):
+    site.start_slurm(rack_count=3)
+    run_in_job = site.allocate_job()
+    run_in_job(f"rostrum up --slurm {NODE_OPTIONS}")
+    command = (
+        "SLURM_NTASKS=4 rostrum run --stream a --name-count auto --ranks-per-host 2 -- "
+        "srun --overcommit sh -c 'echo $(hostname):$ROSTRUM_NAME_COUNT'"
+    )
+    hosts = [host.name for host in site.hosts]
+    assert sorted(run_in_job(command).stdout.split()) == sorted(f"{host}:8" for host in 2 * hosts)
+    hosts.remove(site.hosts[1].name)
+    site.crash_host(site.hosts[1])
+    assert sorted(run_in_job(command).stdout.split()) == sorted(f"{host}:6" for host in 2 * hosts)
+
+
 def test_mpirun_over_ssh_resumes_on_the_hosts_of_the_hostfile(site):
     ssh_command = site.start_ssh()
     site.login.run_script(f"""printf 'h%s\\n' 1 2 3 4 > hostfile
