@@ -73,6 +73,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 
 ## Memory and disk (`store`)
 
+- [One capacity rule instead of reservations](capacity-rule.md)
 - [Best-fit ranges against fixed frames](arena-allocator.md)
 - [The arena's pages and allocator](arena-pages.md)
 - [Saturated pairs in a small arena](saturated-arena.md)
@@ -134,6 +135,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 
 ## Tests and reviews
 
+- [Continuous integration in a third of the time](continuous-integration.md)
 - [Seeded simulation](simulation.md)
 - [A week of failures in one run](soak.md)
 - [Checking the promises from outside](independent-check.md)

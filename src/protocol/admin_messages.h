@@ -8,11 +8,21 @@
 
 #include "protocol/cluster_map.h"
 #include "protocol/directory_messages.h"
+#include "protocol/duration_histogram.h"
 #include "protocol/message.h"
 #include "protocol/node_condition.h"
 #include "protocol/shutdown_messages.h"
 
 namespace rostrum {
+
+// A node's replicas, including those that its versions with lineage lack, and the limits of puts.
+struct CapacityUsage {
+  uint64_t used_bytes = 0;
+  uint64_t limit_bytes = 0;
+  uint64_t durable_limit_bytes = 0;
+  uint64_t used_copy_count = 0;
+  uint64_t limit_copy_count = 0;
+};
 
 struct NodeUsage {
   uint64_t ram_capacity_bytes = 0;
@@ -37,6 +47,10 @@ struct NodeUsage {
   uint64_t flush_free_bytes = 0;      // What a flush can write to the filesystem.
   uint64_t filesystem_id = 0;         // Equal on the nodes that share a filesystem. 0 is unknown.
   uint64_t max_copy_count = 0;
+  CapacityUsage capacity;
+  // Of the committed puts that the node has coordinated: all of PutTimings, and its `commit`.
+  DurationHistogram put_times;
+  DurationHistogram commit_times;
 };
 
 struct NodeStatus {

@@ -82,12 +82,12 @@ def test_interrupted_import_does_not_block_checkpoints(interrupted_cluster, disk
 def test_checkpoint_fails_during_an_import(start_cluster, disk_directory):
     source, archive = start_cluster(3), disk_directory / "archive"
     client = source.connect()
-    for _ in range(64):
-        client.put("field/0", os.urandom(1_000_000))
+    for future in [client.put_async("field/0", os.urandom(100)) for _ in range(2000)]:
+        future.result()
     source.run_cli("export", "field", archive)
 
-    # The import waits for capacity until it is killed.
-    target = start_cluster(3, ram="16MB", disk="16MB")
+    # The import waits for a full shard until it is killed.
+    target = start_cluster(3, shards=1, shard_memory="128KiB")
     command = [EXECUTABLE, "import", archive, f"--space={target.space}", "--timeout=10m"]
     with spawn_process(command) as process:
         try:
