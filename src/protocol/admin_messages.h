@@ -10,6 +10,7 @@
 #include "protocol/directory_messages.h"
 #include "protocol/duration_histogram.h"
 #include "protocol/message.h"
+#include "protocol/node_condition.h"
 #include "protocol/shutdown_messages.h"
 #include "protocol/slow_path.h"
 
@@ -61,6 +62,7 @@ struct NodeStatus {
   bool is_suspect = false;
   NodeUsage usage;        // Zero if the node did not answer.
   bool is_ready = false;  // The node answered, as a member of an initialized space.
+  NodeCondition condition;
 };
 
 struct GroupSummary {
@@ -95,6 +97,7 @@ struct InitRequest {
 
   uint32_t expected_node_count = 0;
   Duration timeout{};
+  uint32_t planned_node_count = 0;  // Including those that may join later. It sizes the directory.
 };
 
 struct StatusRequest {
