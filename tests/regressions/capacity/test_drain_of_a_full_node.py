@@ -4,6 +4,7 @@ import contextlib
 import itertools
 
 import rostrum
+from backpressure import put_unless_full
 from local_space import open_local_space
 
 
@@ -21,6 +22,6 @@ def test_drain_to_an_equal_node_beside_a_second_stream(disk_directory):
             for stream, size, name_count in (("field", 300_000, 8), ("model", 1_000_000, 1)):
                 with contextlib.suppress(rostrum.BackpressureError):
                     for index, client in enumerate(itertools.cycle(clients)):
-                        client.put(f"{stream}/{index % name_count}", bytes(size), timeout=2)
+                        put_unless_full(client, f"{stream}/{index % name_count}", bytes(size))
         space.run("up", "--nodes=4")
         space.run("drain", "n0", "--timeout=8s")

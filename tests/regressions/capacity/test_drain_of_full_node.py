@@ -5,6 +5,7 @@ import itertools
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 
 
 @pytest.mark.parametrize("durability", ["memory", "disk"])
@@ -16,7 +17,7 @@ def test_drain_to_an_equal_node_finishes(start_cluster, durability):
     for stream, size, name_count in [("first", 300_000, 8), ("second", 1_000_000, 1)]:
         with pytest.raises(rostrum.BackpressureError):
             for index in itertools.count():
-                clients[index % 3].put(f"{stream}/{index % name_count}", bytes(size), timeout=2)
+                put_unless_full(clients[index % 3], f"{stream}/{index % name_count}", bytes(size))
     cluster.add_node()
     cluster.run_cli("drain", "n0", "--timeout=30s")
 
@@ -27,7 +28,7 @@ def test_drains_to_smaller_nodes_leave_the_reserve_of_the_next_stage(start_clust
     clients[0].create_stream("input", until_consumed=["analysis"])
     with pytest.raises(rostrum.BackpressureError):
         for rank in itertools.cycle(range(3)):
-            clients[rank].put(f"input/{rank}", bytes(1_000_000), timeout=2)
+            put_unless_full(clients[rank], f"input/{rank}", bytes(1_000_000))
     for node in cluster.nodes[:2]:
         cluster.add_node(rack=node.rack, disk="50MB")
         if cluster.run_cli("drain", node.name, "--timeout=6s", check=False).returncode != 0:

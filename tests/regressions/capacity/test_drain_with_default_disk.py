@@ -4,6 +4,7 @@ import contextlib
 import itertools
 
 import rostrum
+from backpressure import put_unless_full
 
 
 def test_drain_to_equal_hardware_finishes(create_cluster, make_tmpfs_prefix):
@@ -23,7 +24,7 @@ def test_drain_to_equal_hardware_finishes(create_cluster, make_tmpfs_prefix):
     for stream, size, name_count in [("first", 300_000, 8), ("second", 1_000_000, 1)]:
         with contextlib.suppress(rostrum.BackpressureError):
             for index in itertools.count():
-                clients[index % 3].put(f"{stream}/{index % name_count}", bytes(size), timeout=2)
+                put_unless_full(clients[index % 3], f"{stream}/{index % name_count}", bytes(size))
     target = cluster.add_node(start=False)
     mount_filesystem(target, 128_000_000 - 16_384)
     target.start()

@@ -3,6 +3,7 @@
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 
 SIZE = 100_000
 
@@ -15,7 +16,7 @@ def put_outputs_after_stall(cluster, stream_count, durability):
     input_count = 0
     with pytest.raises(rostrum.BackpressureError):
         while True:
-            client.put(f"input{input_count % stream_count}/0", bytes(SIZE), timeout=3)
+            put_unless_full(client, f"input{input_count % stream_count}/0", bytes(SIZE), timeout=3)
             input_count += 1
     for index in range(input_count // 40):
         client.put(f"output/{index}", bytes(SIZE), timeout=10)

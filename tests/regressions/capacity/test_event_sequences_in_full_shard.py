@@ -6,6 +6,8 @@ import pytest
 
 import rostrum
 
+pytestmark = pytest.mark.tmpfs
+
 
 def create_full_shards(start_cluster):
     client = start_cluster(3, shard_memory="256KiB").connect()

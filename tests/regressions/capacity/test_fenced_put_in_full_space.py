@@ -6,6 +6,7 @@ import itertools
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 
 SNAPSHOT = bytes(1_000_000)
 
@@ -18,7 +19,7 @@ def test_old_run_is_fenced_in_a_full_space(start_cluster):
     old_run = client.begin_run("snapshot", name_count=1)
     with contextlib.suppress(rostrum.BackpressureError):
         for step in steps:
-            client.put("snapshot/0", SNAPSHOT, step=step, run=old_run.id, timeout=5)
+            put_unless_full(client, "snapshot/0", SNAPSHOT, step=step, run=old_run.id, timeout=5)
 
     run = client.begin_run("snapshot", name_count=1)
     with pytest.raises(rostrum.FencedError):

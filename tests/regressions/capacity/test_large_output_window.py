@@ -3,6 +3,7 @@
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 
 LIMITS = {
     "bytes": ({"ram": "16MB", "disk": "48MB"}, 100_000, 500),
@@ -21,7 +22,7 @@ def drain_after_stall(start_cluster, limit, output_share):
     input_count = 0
     with pytest.raises(rostrum.BackpressureError):
         while True:
-            client.put("input/0", bytes(size), timeout=2)
+            put_unless_full(client, "input/0", bytes(size))
             input_count += 1
 
     with client.subscribe("input/*", group="analysis") as subscription:

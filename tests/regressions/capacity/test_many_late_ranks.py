@@ -5,6 +5,7 @@ import itertools
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 
 SIZE = 140_000
 
@@ -17,7 +18,9 @@ def put_late_ranks(start_cluster, rank_count, fast_rank_groups=([0],), keep_step
     next_steps = [0] * rank_count
 
     def put_next_step(rank, timeout):
-        client.put(f"field/{rank}", bytes(SIZE), step=next_steps[rank], run=run.id, timeout=timeout)
+        put_unless_full(
+            client, f"field/{rank}", bytes(SIZE), step=next_steps[rank], run=run.id, timeout=timeout
+        )
         next_steps[rank] += 1
 
     for ranks in fast_rank_groups:

@@ -3,7 +3,7 @@
 import pytest
 
 import rostrum
-from payloads import MIB, put_payload, put_until_backpressure
+from payloads import MIB, put_payload_unless_full, put_until_backpressure
 
 
 @pytest.mark.xfail(
@@ -19,4 +19,4 @@ def test_consumer_can_put_its_outputs(start_cluster, name, size, count):
     client.create_stream("data", until_consumed=["analysis"])
     put_until_backpressure(client, "data/input", MIB, timeout=5)
     for step in range(count):
-        put_payload(client, name, step, size, timeout=5)
+        put_payload_unless_full(client, name, step, size, timeout=5)

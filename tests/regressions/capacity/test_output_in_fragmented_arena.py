@@ -1,7 +1,11 @@
 """A space that is full of small objects accepts a larger output."""
 
+import pytest
+
 import rostrum
 from payloads import MIB, put_payload
+
+pytestmark = pytest.mark.tmpfs
 
 NAME_COUNT = 5
 

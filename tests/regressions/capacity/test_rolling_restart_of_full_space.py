@@ -5,6 +5,7 @@ import time
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 from payloads import put_until_backpressure
 
 MIB = 1 << 20
@@ -24,7 +25,7 @@ def test_next_stage_can_put(create_cluster):
     with pytest.raises(rostrum.BackpressureError):
         while True:
             rank = len(infos) % 3
-            infos.append(clients[rank].put(f"field/{rank}", bytes(MIB), timeout=1))
+            infos.append(put_unless_full(clients[rank], f"field/{rank}", bytes(MIB), timeout=1))
     for node in cluster.nodes:
         node.terminate()
         node.start()
@@ -43,4 +44,4 @@ def test_next_stage_can_put_while_the_last_node_stays_down(start_cluster):
         node.start()
     cluster.nodes[2].terminate()
     time.sleep(40)  # Over 30 times `failure_timeout`.
-    cluster.connect("n0").put("reduced", bytes(MIB), timeout=5)
+    put_unless_full(cluster.connect("n0"), "reduced", bytes(MIB), timeout=5)

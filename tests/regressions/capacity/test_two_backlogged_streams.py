@@ -6,6 +6,7 @@ import threading
 import time
 
 import rostrum
+from backpressure import UNDECIDED_ERRORS
 from harness import wait_until
 from local_space import LocalSpace
 
@@ -21,8 +22,9 @@ class Stages:
 
     def put_version(self, client, name, data, **options):
         while not self.stop.is_set():
-            with contextlib.suppress(rostrum.BackpressureError):
-                client.put(name, data, timeout=2, **options)
+            with contextlib.suppress(rostrum.BackpressureError, *UNDECIDED_ERRORS):
+                with contextlib.suppress(rostrum.AlreadyExistsError):  # An earlier attempt.
+                    client.put(name, data, timeout=2, **options)
                 self.last_put_time = time.monotonic()
                 return True
         return False

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 
 import rostrum
+from backpressure import put_unless_full
 
 MB = 10**6
 
@@ -35,7 +36,7 @@ def test_slow_ranks_with_larger_objects_catch_up_after_a_restart(start_cluster):
 
     def put_step(rank, step, timeout=60):
         data = bytes(MB if rank else 300_000)
-        client.put(f"state/{rank}", data, step=step, run=run, timeout=timeout)
+        put_unless_full(client, f"state/{rank}", data, step=step, run=run, timeout=timeout)
 
     for rank in range(4):
         put_step(rank, 1)
@@ -52,6 +53,8 @@ def test_second_fastest_rank_leaves_the_slowest_its_share(start_cluster):
     for rank in range(2):
         with contextlib.suppress(rostrum.BackpressureError):
             for step in itertools.count():
-                client.put(f"state/{rank}", bytes(MB // 10), step=step, run=run, timeout=3)
+                put_unless_full(
+                    client, f"state/{rank}", bytes(MB // 10), step=step, run=run, timeout=3
+                )
     for step in range(4):
         client.put("state/2", bytes(MB // 10), step=step, run=run, timeout=30)

@@ -9,6 +9,7 @@ import itertools
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 
 MIB = 1 << 20
 
@@ -18,10 +19,10 @@ def expand_input(inputs, parameters):
     return digest * (parameters["size"] // len(digest))
 
 
-def put_output(client, name, inputs, index, size=MIB, recipe="expand", **options):
+def put_output(client, name, inputs, index, size=MIB, recipe="expand", timeout=30):
     parameters = {"index": index, "size": size}
     lineage = rostrum.Lineage(recipe, [(item.name, item.version) for item in inputs], parameters)
-    return client.put(name, expand_input(inputs, parameters), lineage=lineage, **options)
+    return put_unless_full(client, name, expand_input(inputs, parameters), timeout, lineage=lineage)
 
 
 def start_space(start_cluster, ram_mib=16, disk_mib=48):
@@ -59,7 +60,7 @@ def fill_stream(client, name):
     """Put versions without lineage until one is refused."""
     with contextlib.suppress(rostrum.BackpressureError):
         while True:
-            client.put(name, bytes(MIB), timeout=2)
+            put_unless_full(client, name, bytes(MIB))
 
 
 def kill_last_node(cluster):

@@ -22,6 +22,7 @@ from test_lineage_in_full_space import (
 )
 
 import rostrum
+from backpressure import put_unless_full
 from mounts import mount_ext4, start_on_ext4
 
 
@@ -67,7 +68,7 @@ def fill_mixed_space(clients, source, stream):
     infos = [put_output(clients[2], f"{stream}/lineage", [source], index) for index in range(8)]
     with contextlib.suppress(rostrum.BackpressureError):
         for client in itertools.cycle(clients):
-            client.put(f"{stream}/plain", bytes(MIB), timeout=2)
+            put_unless_full(client, f"{stream}/plain", bytes(MIB))
     return infos
 
 
@@ -82,7 +83,7 @@ def test_early_conversions_leave_capacity_for_later_ones(start_cluster):
             put_output(client, "reduced", [client.get("model")], step, MIB // 2, timeout=2)
             client.put("model", b"")  # The input retires, so the output takes replicas.
             cluster.wait_until(lambda: clients[0].stat("reduced").protection == "replicas")
-            client.put("log", bytes(MIB // 2), timeout=2)
+            put_unless_full(client, "log", bytes(MIB // 2))
     close_workers(clients)
     cluster.wait_for_status(is_replicated)
 
@@ -305,7 +306,7 @@ def test_full_space_loses_nothing_when_its_stage_fails_with_a_rack(start_cluster
         for index, client in enumerate(itertools.cycle(clients)):
             name = f"output/{index % 8}"
             if generator.random() < plain_share:
-                infos.append(client.put(name, generator.randbytes(MIB), timeout=5))
+                infos.append(put_unless_full(client, name, generator.randbytes(MIB), timeout=5))
             else:
                 infos.append(put_output(client, name, [source], index, timeout=5))
     assert any(info.protection == "lineage" for info in infos)

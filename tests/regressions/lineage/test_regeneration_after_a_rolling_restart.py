@@ -7,6 +7,7 @@ import time
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 
 MIB = 1 << 20
 
@@ -54,7 +55,7 @@ def test_outputs_are_readable_after_one_failure(start_cluster, max_plain_count, 
     client = cluster.connect("n1")
     with contextlib.suppress(rostrum.BackpressureError):
         for _ in range(max_plain_count):
-            client.put("output/plain", bytes(MIB), timeout=2)
+            put_unless_full(client, "output/plain", bytes(MIB))
     cluster.wait_for_status(lambda status: status["survivable_failures"] == 1)
     cluster.nodes[0].kill()
     cluster.nodes[0].wait_for_state("dead")

@@ -17,8 +17,10 @@ def compute_output(index, size):
 
 
 def put_output(client, name, index, size):
+    from backpressure import put_unless_full  # Not on a worker's sys.path.
+
     lineage = rostrum.Lineage("expand", [("input", 1)], {"index": index, "size": size})
-    return client.put(name, compute_output(index, size), lineage=lineage, timeout=4)
+    return put_unless_full(client, name, compute_output(index, size), lineage=lineage, timeout=4)
 
 
 def serve_recipe(node, transport):
