@@ -35,13 +35,25 @@ class MetricSet {
   template <typename Number>
   void AddSample(const std::string& name, const char* help, Number value,
                  const Labels& labels = {}) {
-    std::string& text = texts_[name];
-    if (text.empty()) {
-      text = fmt::format("# HELP rostrum_{0} {1}\n# TYPE rostrum_{0} {2}\n", name, help,
-                         name.ends_with("_total") ? "counter" : "gauge");
+    AppendLine(GetText(name, help, name.ends_with("_total") ? "counter" : "gauge"), name, labels,
+               static_cast<double>(value));
+  }
+
+  void AddHistogram(const std::string& name, const char* help, const DurationHistogram& histogram,
+                    const Labels& labels) {
+    std::string& text = GetText(name, help, "histogram");
+    Labels bucket_labels = labels;
+    std::string& bound = bucket_labels.emplace_back("le", "").second;
+    double count = 0;
+    for (size_t index = 0; index < histogram.counts.size(); ++index) {
+      bound = index < DurationHistogram::kBoundedBucketCount
+                  ? fmt::to_string(ToSeconds(DurationHistogram::GetUpperBound(index)))
+                  : "+Inf";
+      count += static_cast<double>(histogram.counts[index]);
+      AppendLine(text, name + "_bucket", bucket_labels, count);
     }
-    text +=
-        fmt::format("rostrum_{}{} {}\n", name, FormatLabels(labels), static_cast<double>(value));
+    AppendLine(text, name + "_sum", labels, ToSeconds(histogram.sum));
+    AppendLine(text, name + "_count", labels, count);
   }
 
   std::string FormatText() const {
@@ -51,6 +63,18 @@ class MetricSet {
   }
 
  private:
+  std::string& GetText(const std::string& name, const char* help, const char* type) {
+    std::string& text = texts_[name];
+    if (text.empty())
+      text = fmt::format("# HELP rostrum_{0} {1}\n# TYPE rostrum_{0} {2}\n", name, help, type);
+    return text;
+  }
+
+  static void AppendLine(std::string& text, const std::string& name, const Labels& labels,
+                         double value) {
+    text += fmt::format("rostrum_{}{} {}\n", name, FormatLabels(labels), value);
+  }
+
   std::map<std::string, std::string> texts_;
 };
 
@@ -73,6 +97,9 @@ void AddNodeMetrics(const NodeStatus& node, MetricSet& metrics) {
   add_sample("disk_written_bytes_total", "Bytes written to disk", usage.disk_written_bytes);
   add_sample("disk_read_bytes_total", "Bytes read from disk", usage.disk_read_bytes);
   add_sample("cpu_seconds_total", "CPU time of the node process", ToSeconds(usage.cpu_time));
+  metrics.AddHistogram("node_put_seconds", "Puts that the node coordinated", usage.put_times,
+                       labels);
+  metrics.AddHistogram("node_commit_seconds", "Their commits", usage.commit_times, labels);
 }
 
 void AddStreamMetrics(const std::string& name, const StreamStatus& stream, MetricSet& metrics) {

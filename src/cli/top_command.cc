@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <map>
 #include <memory>
+#include <numeric>
 #include <sstream>
 
 #include "base/clock.h"
@@ -22,18 +23,34 @@ namespace {
 constexpr std::array kCounters = {&NodeUsage::sent_bytes, &NodeUsage::received_bytes,
                                   &NodeUsage::disk_written_bytes, &NodeUsage::disk_read_bytes};
 
+constexpr std::array kHistograms = {&NodeUsage::put_times, &NodeUsage::commit_times};
+
 struct Sample {
   SpaceStatus status;
   TimePoint time = Clock::now();
 };
 
-// The counters and `cpu_time` of `usage` are increases between two samples.
+// The counters, histograms and `cpu_time` of `usage` are increases between two samples.
 struct Activity {
   std::string name;
   NodeUsage usage;
 };
 
-// Returns the total, followed by the nodes with the most traffic first.
+void AddIncrease(const DurationHistogram& before, const DurationHistogram& after,
+                 DurationHistogram& total) {
+  for (size_t index = 0; index < total.counts.size(); ++index)
+    total.counts[index] += after.counts[index] - before.counts[index];
+  total.sum += after.sum - before.sum;
+}
+
+// Returns 0 for an empty histogram.
+Duration ComputeMean(const DurationHistogram& histogram) {
+  const uint64_t count = std::reduce(histogram.counts.begin(), histogram.counts.end());
+  return histogram.sum / std::max<int64_t>(static_cast<int64_t>(count), 1);
+}
+
+// Returns the total, followed by the nodes with the slowest puts, and then those with the most
+// traffic.
 std::vector<Activity> MeasureActivity(const Sample& previous, const Sample& current) {
   // The socket name identifies a process, whose counters only increase.
   std::map<std::string_view, const NodeUsage*> previous_usages;
@@ -48,16 +65,20 @@ std::vector<Activity> MeasureActivity(const Sample& previous, const Sample& curr
     activities.push_back({node.entry.contact.name});
     for (NodeUsage* usage : {&activities.front().usage, &activities.back().usage}) {
       for (const auto counter : kCounters) usage->*counter += node.usage.*counter - before.*counter;
+      for (const auto times : kHistograms)
+        AddIncrease(before.*times, node.usage.*times, usage->*times);
       usage->cpu_time += node.usage.cpu_time - before.cpu_time;
       usage->ram_used_bytes += node.usage.ram_used_bytes;
       usage->disk_used_bytes += node.usage.disk_used_bytes;
     }
   }
-  std::ranges::stable_sort(activities, std::greater(), [](const Activity& activity) {
-    uint64_t byte_count = 0;
-    for (const auto counter : kCounters) byte_count += activity.usage.*counter;
-    return byte_count;
-  });
+  std::ranges::stable_sort(activities.begin() + 1, activities.end(), std::greater(),
+                           [](const Activity& activity) {
+                             uint64_t byte_count = 0;
+                             for (const auto counter : kCounters)
+                               byte_count += activity.usage.*counter;
+                             return std::pair(ComputeMean(activity.usage.put_times), byte_count);
+                           });
   return activities;
 }
 
@@ -72,9 +93,14 @@ std::string FormatActivity(const Sample& previous, const Sample& current, size_t
           FormatSize(static_cast<uint64_t>(static_cast<double>(usage.*counter) / seconds)) + "/s");
     }
     row.push_back(fmt::format("{:.0f}%", 100 * ToSeconds(usage.cpu_time) / seconds));
+    for (const auto times : kHistograms) {
+      const Duration mean = ComputeMean(usage.*times);
+      row.push_back(mean > Duration::zero() ? FormatDuration(mean) : "-");
+    }
   }
-  return FormatSection({"NODE", "RAM", "DISK", "SEND", "RECEIVE", "DISK WRITE", "DISK READ", "CPU"},
-                       std::move(rows), row_limit);
+  return FormatSection(
+      {"NODE", "RAM", "DISK", "SEND", "RECEIVE", "DISK WRITE", "DISK READ", "CPU", "PUT", "COMMIT"},
+      std::move(rows), row_limit);
 }
 
 std::string FormatRepairProgress(const Sample& previous, const Sample& current) {

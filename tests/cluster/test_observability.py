@@ -57,6 +57,22 @@ def test_top_shows_traffic_and_outlives_its_node(start_cluster):
     assert top.returncode == 0
 
 
+def test_top_lists_the_node_with_the_slowest_puts_first(start_cluster):
+    cluster = start_cluster(3)
+    command = [EXECUTABLE, "top", "--space", cluster.space, "--interval=100ms"]
+    with spawn_process(command, stdout=subprocess.PIPE, text=True) as top:
+        try:
+            first_rows = (
+                next(top.stdout).split() for line in top.stdout if line.startswith("(all)")
+            )
+            assert next(first_rows)[-2:] == ["-", "-"]
+            cluster.connect("n2").put("a", b"x")
+            assert next(row for row in first_rows if row[-1] != "-")[0] == "n2"
+        finally:
+            top.terminate()
+        top.communicate()
+
+
 def test_metrics_are_valid_and_a_stalled_scraper_blocks_no_other(shared_cluster):
     name = 'a"b\\c\nd'
     shared_cluster.connect().create_stream(name, until_consumed=["größe"])
@@ -77,5 +93,10 @@ def test_metrics_are_valid_and_a_stalled_scraper_blocks_no_other(shared_cluster)
             exporter.kill()
     families = {family.name: family.samples for family in text_string_to_metric_families(text)}
     assert [sample.value for sample in families["rostrum_node_up"]] == [1, 1, 1]
+    for histogram in ("rostrum_node_put_seconds", "rostrum_node_commit_seconds"):
+        samples = families[histogram]
+        put_count = sum(sample.value for sample in samples if sample.name.endswith("_count"))
+        assert put_count >= 1
+        assert sum(s.value for s in samples if s.labels.get("le") == "+Inf") == put_count
     (lag,) = families["rostrum_group_lag_bytes"]
     assert (lag.labels, lag.value) == ({"stream": name, "group": "größe"}, 5)
