@@ -5,7 +5,9 @@
 #include <nanobind/stl/vector.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
+#include <stdexcept>
 
 #include "buffers.h"
 #include "conversions.h"
@@ -33,9 +35,28 @@ class BatchExporter {
       if (!instance.is_valid()) instance = replica_class_(replica.node, replica.rack);
       replicas.append(instance);
     }
-    return type(info.name, info.version, info.step, info.size, info.checksum,
-                info.attributes.empty() ? nb::dict() : decode_json_object_(info.attributes),
-                replicas, nb::none(), protection_, info.run, data...);
+    // The generated __init__ of a dataclass does the same, in twice the time.
+    const std::array<nb::object, 10 + sizeof...(Data)> values = {
+        nb::cast(info.name),
+        nb::cast(info.version),
+        nb::cast(info.step),
+        nb::cast(info.size),
+        nb::cast(info.checksum),
+        info.attributes.empty() ? nb::dict() : decode_json_object_(info.attributes),
+        replicas,
+        nb::none(),
+        protection_,
+        nb::cast(info.run),
+        data...};
+    const nb::tuple& field_names = sizeof...(Data) == 0 ? info_fields_ : object_fields_;
+    if (field_names.size() != values.size()) throw std::logic_error("VersionInfo has other fields");
+    nb::object instance =
+        nb::steal(PyType_GenericAlloc(reinterpret_cast<PyTypeObject*>(type.ptr()), 0));
+    if (!instance.is_valid()) throw nb::python_error();
+    for (size_t index = 0; index < values.size(); ++index) {
+      nb::setattr(instance, field_names[index], values[index]);
+    }
+    return instance;
   }
 
   nb::object ExportData(const Object& object) {
@@ -83,13 +104,19 @@ class BatchExporter {
 
   nb::object ExportArray(const ArrayView& array, const Object& object) {
     const ByteView bytes(static_cast<const std::byte*>(array.data), array.GetByteCount());
-    return ndarray_class_(array.shape, dtypes_.at({array.dtype, array.item_size}),
+    if (array.shape != last_shape_ || !last_shape_tuple_.is_valid()) {
+      last_shape_ = array.shape;
+      last_shape_tuple_ = nb::tuple(nb::cast(array.shape));
+    }
+    return ndarray_class_(last_shape_tuple_, dtypes_.at({array.dtype, array.item_size}),
                           ExportedBuffer{bytes, object.owner, object.writable});
   }
 
   const nb::module_ objects_ = nb::module_::import_("rostrum.objects");
   const nb::object info_class_ = objects_.attr("VersionInfo");
   const nb::object object_class_ = objects_.attr("Object");
+  const nb::tuple info_fields_{info_class_.attr("__match_args__")};
+  const nb::tuple object_fields_{object_class_.attr("__match_args__")};
   const nb::object replica_class_ = objects_.attr("Replica");
   const nb::object decode_info_fields_ = objects_.attr("decode_info_fields");
   const nb::object decode_json_object_ = objects_.attr("decode_json_object");
@@ -100,6 +127,8 @@ class BatchExporter {
   std::map<std::string, nb::object> replicas_;  // By node.
   std::map<std::string, nb::object> names_;
   std::map<std::pair<std::string, uint64_t>, nb::object> dtypes_;  // With the item size.
+  std::vector<uint64_t> last_shape_;
+  nb::object last_shape_tuple_;
 };
 
 VersionKey ToVersionKey(nb::handle key) {

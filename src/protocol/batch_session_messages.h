@@ -29,9 +29,12 @@ struct GetManyReply {
     // With neither an error nor an object, the client asks again, in a batch that leaves this cost.
     uint64_t cost = 0;
     std::optional<ObjectReply> object;
+    // If set, an inline object is here in the arena, and not in its `location`.
+    std::optional<uint64_t> arena_offset;
   };
 
   std::vector<Entry> entries;  // One for each key.
+  DataLocation location;  // Shared, if it has the one pin of all the `arena_offset`s.
 };
 
 struct GetManyRequest {

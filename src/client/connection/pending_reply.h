@@ -88,13 +88,14 @@ class PendingReply {
 
     template <typename Message>
     void AdoptPins(Connection& connection, const Message& message) {
+      if constexpr (requires { message.entries.front().object->location; }) {
+        for (const auto& entry : message.entries) {
+          if (entry.object) AdoptPins(connection, *entry.object);
+        }
+      }
       if constexpr (std::is_same_v<Message, session::PollReply>) {
         for (const session::EventReply& event : message.events) {
           if (event.object) AdoptPins(connection, *event.object);
-        }
-      } else if constexpr (requires { message.entries.front().object->location; }) {
-        for (const auto& entry : message.entries) {
-          if (entry.object) AdoptPins(connection, *entry.object);
         }
       } else if constexpr (requires { message.location; }) {
         if (const auto* shared = std::get_if<session::SharedLocation>(&message.location)) {

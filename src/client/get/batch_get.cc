@@ -1,9 +1,12 @@
 #include "client/get/batch_get.h"
 
 #include <algorithm>
+#include <memory>
+#include <mutex>
 #include <numeric>
 
 #include "client/get/object_loader.h"
+#include "client/memory/object_encoding.h"
 #include "protocol/batch_session_messages.h"
 
 namespace rostrum::client {
@@ -22,7 +25,8 @@ class BatchGet {
         options_{.copy = options.copy, .epoch = options.epoch},
         extends_timeout_(options.extends_timeout),
         results_(keys.size(), Status()),
-        costs_(keys.size()) {}
+        costs_(keys.size()),
+ object_ids_(keys.size()) {}
 
   Result<std::vector<Result<Object>>> Run(CallContext& call) {
     const Duration timeout = call.GetRemainingTime();
@@ -90,11 +94,17 @@ class BatchGet {
       for (const size_t index : indexes) SetError(index, reply.status());
       return {};
     }
-    return session_.workers->ForEachIndex(indexes.size(), ChooseThreadCount(reply->message), call,
-                                          [&](uint32_t position, CallContext& load_call) {
-                                            return LoadEntry(indexes[position], *reply, position,
-                                                             load_call);
-                                          });
+    const auto load_entry = [&](uint32_t position, CallContext& load_call) {
+      return LoadEntry(indexes[position], *reply, position, load_call);
+    };
+    ROSTRUM_RETURN_IF_ERROR(session_.workers->ForEachIndex(
+        indexes.size(), ChooseThreadCount(reply->message), call, load_entry));
+    // Threads that took turns for each object would spend more time on the tables' mutexes.
+    const std::lock_guard lock(record_mutex_);
+    for (const size_t index : indexes) {
+      if (results_[index].ok()) RecordRead(session_, results_[index]->info, object_ids_[index]);
+    }
+    return {};
   }
 
   // A download waits for its round trip, whatever its size.
@@ -122,20 +132,53 @@ class BatchGet {
       costs_[index] = std::max<uint64_t>(entry.cost, 1);
       return {};
     }
-    ReceivedObject received{std::move(*entry.object), reply.connection};
-    if (const auto* shared = std::get_if<session::SharedLocation>(&received.message.location)) {
-      received.pins[shared->pin] = std::move(reply.pins.at(shared->pin));
-    }
-    if (extends_timeout_) call.ExemptTransfers();
-    Result<Object> object = LoadObject(session_, received, options_, /*attempt_number=*/1, call);
+    object_ids_[index] = entry.object->object.id;
+    Result<Object> object = entry.arena_offset ? CopyFromArena(entry, *reply.connection)
+                                               : LoadFromLocation(entry, reply, call);
     if (object.code() == ErrorCode::kCancelled) return object.status();
     if (object.code() == ErrorCode::kUnavailable) {
       costs_[index] = session::kMaxBatchCost + 1;  // A get of its own tries the other copies.
       return {};
     }
-    if (object.ok()) RecordRead(session_, object->info, received.message.object.id);
     results_[index] = std::move(object);
     return {};
+  }
+
+  Result<Object> LoadFromLocation(session::GetManyReply::Entry& entry,
+                                  Received<session::GetManyReply>& reply, CallContext& call) {
+    ReceivedObject received{std::move(entry.object).value(), reply.connection};
+    if (const auto* shared = std::get_if<session::SharedLocation>(&received.message.location)) {
+      received.pins[shared->pin] = std::move(reply.pins.at(shared->pin));
+    }
+    if (extends_timeout_) call.ExemptTransfers();
+    return LoadObject(session_, received, options_, /*attempt_number=*/1, call);
+  }
+
+  // As for a get, an inline object is a copy also without `options_.copy`.
+  Result<Object> CopyFromArena(session::GetManyReply::Entry& entry, Connection& connection) const {
+    session::ObjectReply& reply = entry.object.value();
+    const Extent extent{entry.arena_offset.value(), reply.object.size};
+    ROSTRUM_RETURN_IF_ERROR(ValidateDescriptor(reply.object));
+    if (connection.arena() == nullptr) {
+      return Status(ErrorCode::kUnavailable, "the node sent an arena location over TCP");
+    }
+    const Result<ObjectMemory> source =
+        connection.arena()->GetMemory(reply.object, {&extent, 1}, ArenaAccess::kReadOnly);
+    ROSTRUM_RETURN_IF_ERROR(source);
+    // One allocation, and no aligned one, which takes glibc several times as long.
+    auto memory = std::make_shared_for_overwrite<std::byte[]>(extent.length + kArrayAlignment);
+    const uint64_t padding = -reinterpret_cast<uintptr_t>(memory.get()) % kArrayAlignment;
+    const MutableByteView bytes(memory.get() + padding, extent.length);
+    if (source->ReadWithChecksum(0, bytes) != reply.info.checksum) {
+      return Status(ErrorCode::kUnavailable, "the node's copy fails its checksum");
+    }
+    Object object{.info = std::move(reply.info),
+                  .kind = reply.kind,
+                  .owner = std::move(memory),
+                  .writable = options_.copy};
+    // A get of its own describes a malformed header.
+    if (DecodeStoredBytes(bytes, object).ok()) return object;
+    return Status(ErrorCode::kUnavailable, "the header is malformed");
   }
 
   Status GetSingleObject(size_t index, CallContext& call) {
@@ -167,6 +210,8 @@ class BatchGet {
   // Each element belongs to the thread that handles its key. Neither a value nor an error: pending.
   std::vector<Result<Object>> results_;
   std::vector<uint64_t> costs_;  // 0 until the node has reported it.
+  std::vector<ObjectId> object_ids_;
+  std::mutex record_mutex_;
 };
 
 }  // namespace

@@ -21,57 +21,64 @@ Task<Result<session::GetManyReply>> BatchHandlers::GetObjects(session::GetManyRe
   }
   const TimePoint deadline = context_.loop.MakeDeadline(
       std::max(request.timeout, context_.view.settings().GetSuspicionTimeout()));
-  std::vector<LookupResult> lookups =
-      co_await LookUpVersions(context_.loop, context_.view, context_.leaders,
-                              std::move(request.keys), request.start_epoch, deadline);
-
-  session::GetManyReply reply;
-  reply.entries.resize(lookups.size());
+  Batch batch;
+  batch.lookups = co_await LookUpVersions(context_.loop, context_.view, context_.leaders,
+                                          std::move(request.keys), request.start_epoch, deadline);
+  batch.entries.resize(batch.lookups.size());
   std::vector<Task<bool>> reads;
   std::vector<size_t> inline_indexes;
   uint64_t total_cost = 0;
-  for (size_t index = 0; index < lookups.size(); ++index) {
-    VersionRecord& record = lookups[index].record;
-    Entry& entry = reply.entries[index];
-    entry.status = std::move(lookups[index].status);
+  for (size_t index = 0; index < batch.lookups.size(); ++index) {
+    VersionRecord& record = batch.lookups[index].record;
+    Entry& entry = batch.entries[index];
+    entry.status = std::move(batch.lookups[index].status);
     if (!entry.status.ok()) continue;
     entry.cost = session::GetBatchCost(record);
     if (total_cost + entry.cost > session::kMaxBatchCost) continue;
     total_cost += entry.cost;
     if (!record.object.IsInline()) {
       reads.push_back(OpenObject(std::move(record), entry, deadline));
-    } else if (std::optional<Bytes> data = ReadFromMemory(record)) {
-      entry.object = context_.ExportObject({std::move(record), std::move(*data)});
-    } else {
+    } else if (record.object.size == 0) {
+      entry.object = context_.ExportObject({std::move(record), Bytes()});
+    } else if (!ExportFromMemory(index, context_.store.FindCopy(record.object.id), batch)) {
       inline_indexes.push_back(index);
     }
   }
   if (!inline_indexes.empty()) {
-    reads.push_back(
-        FetchInlineObjects(std::move(inline_indexes), lookups, reply.entries, deadline));
+    reads.push_back(FetchInlineObjects(std::move(inline_indexes), batch, deadline));
   }
   co_await RunAll(context_.loop, std::move(reads));
+
+  session::GetManyReply reply{std::move(batch.entries)};
+  if (!batch.inline_buffers.empty()) {
+    const auto buffers =
+        std::make_shared<std::vector<std::shared_ptr<ArenaBuffer>>>(std::move(batch.inline_buffers));
+    reply.location = context_.pins.AddPin({buffers, buffers->front().get()});
+  }
   co_return reply;
 }
 
-std::optional<Bytes> BatchHandlers::ReadFromMemory(const VersionRecord& record) {
-  if (record.object.size == 0) return Bytes();
-  const std::shared_ptr<Copy> copy = context_.store.FindCopy(record.object.id);
-  if (!copy || copy->GetChecksum() != record.checksum) return std::nullopt;
-  const std::shared_ptr<ArenaBuffer> memory = copy->PinMemory();
-  if (!memory) return std::nullopt;
+bool BatchHandlers::ExportFromMemory(size_t index, const std::shared_ptr<Copy>& copy, Batch& batch) {
+  VersionRecord& record = batch.lookups[index].record;
+  if (!copy || copy->GetChecksum() != record.checksum) return false;
+  std::shared_ptr<ArenaBuffer> memory = copy->PinMemory();
+  if (!memory) return false;
   context_.store.MarkRead(*copy);
-  return CopyBytes(memory->GetChunk(0));
+  Entry& entry = batch.entries[index];
+  if (context_.is_local) entry.arena_offset = memory->GetChunkFileOffset(0);
+  entry.object = context_.ExportObject(
+      {std::move(record), entry.arena_offset ? Bytes() : CopyBytes(memory->GetChunk(0))});
+  if (entry.arena_offset) batch.inline_buffers.push_back(std::move(memory));
+  return true;
 }
 
-Task<bool> BatchHandlers::FetchInlineObjects(std::vector<size_t> indexes,
-                                             std::vector<LookupResult>& lookups,
-                                             std::vector<Entry>& entries, TimePoint deadline) {
+Task<bool> BatchHandlers::FetchInlineObjects(std::vector<size_t> indexes, Batch& batch,
+                                             TimePoint deadline) {
   ObjectFetcher& fetcher = context_.reader.fetcher();
   std::vector<SelectionRead> reads;
   reads.reserve(indexes.size());
   for (const size_t index : indexes) {
-    const VersionRecord& record = lookups[index].record;
+    const VersionRecord& record = batch.lookups[index].record;
     reads.push_back({.object = record.object.id,
                      .object_checksum = record.checksum,
                      .selection = {.run_size = record.object.size},
@@ -83,18 +90,20 @@ Task<bool> BatchHandlers::FetchInlineObjects(std::vector<size_t> indexes,
 
   std::vector<Task<bool>> retries;
   for (size_t i = 0; i < indexes.size(); ++i) {
-    VersionRecord& record = lookups[indexes[i]].record;
+    const size_t index = indexes[i];
+    VersionRecord& record = batch.lookups[index].record;
     Bytes& data = results[i].data;
     if (!results[i].status.ok() || ComputeChecksum(data) != record.checksum) {
-      retries.push_back(OpenObject(std::move(record), entries[indexes[i]], deadline));
+      retries.push_back(OpenObject(std::move(record), batch.entries[index], deadline));
       continue;
     }
     // A training set is read again in each epoch. The cache copy takes only RAM that is free.
     if (!context_.store.FindCopy(record.object.id)) {
-      std::ignore = co_await context_.store.CreateInlineCopy(
+      const auto copy = co_await context_.store.CreateInlineCopy(
           record.object, data, CopyPurpose::kRead, context_.loop.GetTime());
+      if (context_.is_local && copy.ok() && ExportFromMemory(index, *copy, batch)) continue;
     }
-    entries[indexes[i]].object = context_.ExportObject({std::move(record), std::move(data)});
+    batch.entries[index].object = context_.ExportObject({std::move(record), std::move(data)});
   }
   co_await RunAll(context_.loop, std::move(retries));
   co_return true;

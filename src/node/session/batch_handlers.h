@@ -17,12 +17,17 @@ class BatchHandlers {
  private:
   using Entry = session::GetManyReply::Entry;
 
+  struct Batch {
+    std::vector<LookupResult> lookups;
+    std::vector<Entry> entries;
+    std::vector<std::shared_ptr<ArenaBuffer>> inline_buffers;  // A local client copies from them.
+  };
+
   Task<Result<session::GetManyReply>> GetObjects(session::GetManyRequest request);
   // Sets the entries at `indexes`, whose objects are inline, with one request to each holder.
-  Task<bool> FetchInlineObjects(std::vector<size_t> indexes, std::vector<LookupResult>& lookups,
-                                std::vector<Entry>& entries, TimePoint deadline);
-  // Returns the bytes of an inline object that is in this node's RAM.
-  std::optional<Bytes> ReadFromMemory(const VersionRecord& record);
+  Task<bool> FetchInlineObjects(std::vector<size_t> indexes, Batch& batch, TimePoint deadline);
+  // Sets the entry of an inline object, if `copy` has it in RAM.
+  bool ExportFromMemory(size_t index, const std::shared_ptr<Copy>& copy, Batch& batch);
   // Opens one object as a get does, through changes of its holders.
   Task<bool> OpenObject(VersionRecord record, Entry& entry, TimePoint deadline);
 
