@@ -23,10 +23,17 @@ void ReadVersions::RecordRead(std::string_view name, Version version, ObjectId o
 
 void ReadVersions::ForgetVersions(std::string_view name, Version first_version,
                                   Version last_version) {
+  const auto first_key = MakeKey(name, first_version);
+  const auto last_key = MakeKey(name, last_version);
   const std::lock_guard lock(mutex_);
   for (ObjectMap* objects : {&recent_objects_, &older_objects_}) {
-    objects->erase(objects->lower_bound(MakeKey(name, first_version)),
-                   objects->upper_bound(MakeKey(name, last_version)));
+    if (first_version == last_version) {
+      objects->erase(first_key);
+      continue;
+    }
+    boost::unordered::erase_if(*objects, [&](const auto& entry) {
+      return entry.first >= first_key && entry.first <= last_key;
+    });
   }
 }
 

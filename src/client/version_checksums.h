@@ -2,7 +2,7 @@
 
 #include <cstdint>
 #include <mutex>
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "protocol/records.h"
 
@@ -16,7 +16,7 @@ class VersionChecksums {
 
  private:
   // By a hash of the name and version. A collision only makes an output take replicas.
-  using ChecksumMap = std::unordered_map<uint64_t, uint64_t>;
+  using ChecksumMap = boost::unordered_flat_map<uint64_t, uint64_t>;
 
   mutable std::mutex mutex_;
   ChecksumMap recent_checksums_;

@@ -53,8 +53,12 @@ class BatchGet {
   }
 
   std::vector<std::span<const size_t>> PlanBatches(std::span<const size_t> indexes) const {
-    const size_t max_key_count =
-        DivideRoundingUp(indexes.size(), DivideRoundingUp(indexes.size(), kMaxKeysPerBatch));
+    // Each batch costs a request to every shard, so a few keys are not worth a concurrent one.
+    constexpr size_t kMinKeysPerBatch = 256;
+    const size_t batch_count =
+        std::max(DivideRoundingUp(indexes.size(), kMaxKeysPerBatch),
+                 std::min<size_t>(indexes.size() / kMinKeysPerBatch, kMaxConcurrentBatchCount));
+    const size_t max_key_count = DivideRoundingUp(indexes.size(), batch_count);
     std::vector<std::span<const size_t>> batches;
     while (!indexes.empty()) {
       size_t count = 1;
