@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <variant>
@@ -14,6 +15,16 @@
 namespace rostrum {
 
 enum class PayloadKind : uint8_t { kBytes, kArray, kNamedArrays };
+
+// Where an array lies in a global array, which Step::Read assembles. Each vector has one element
+// for each axis. Empty ghost widths mean 0.
+struct BlockGeometry {
+  std::vector<uint64_t> start;  // The global index of the first element that is no ghost cell.
+  std::vector<uint64_t> global_shape;
+  // The array has this many further cells on each side, which Step::Read ignores.
+  std::vector<uint64_t> ghost_before;
+  std::vector<uint64_t> ghost_after;
+};
 
 // A non-owning view of an n-dimensional array.
 struct ArrayView {
@@ -26,6 +37,7 @@ struct ArrayView {
   // The order in which a put stores the elements, and so in which a get returns them: the first
   // index varies fastest if this is true, and the last otherwise.
   bool is_column_major = false;
+  std::optional<BlockGeometry> block;  // Several named arrays may share a name if they have it.
 
   // Returns the size of the elements, without the gaps that `strides` may leave.
   uint64_t GetByteCount() const {

@@ -20,11 +20,13 @@ int FillBufferInfo(PyObject* exporter, Py_buffer* info, int flags) {
                            buffer.is_writable ? 0 : 1, flags);
 }
 
-// C and Fortran producers can store text that is not UTF-8.
-nb::object ExportText(const std::string& text) {
-  PyObject* const result = PyUnicode_DecodeUTF8(text.data(), std::ssize(text), "surrogateescape");
-  if (result == nullptr) throw nb::python_error();
-  return nb::steal(result);
+// `encoded` is (name, dtype, array), and for a block also its Geometry in rostrum/blocks.py.
+std::optional<BlockGeometry> ToBlockGeometry(nb::handle encoded) {
+  if (nb::len(encoded) == 3) return std::nullopt;
+  const auto get_field = [&](int index) {
+    return nb::cast<std::vector<uint64_t>>(encoded[3][index]);
+  };
+  return BlockGeometry{get_field(0), get_field(1), get_field(2), get_field(3)};
 }
 
 nb::tuple ExportArray(const ArrayView& array, const Object& object) {
@@ -71,7 +73,15 @@ ArrayView BorrowedPayload::BorrowArray(nb::handle encoded) {
           .item_size = static_cast<uint64_t>(buffer.itemsize),
           .shape = {buffer.shape, buffer.shape + buffer.ndim},
           .strides = {buffer.strides, buffer.strides + buffer.ndim},
-          .data = buffer.buf};
+          .data = buffer.buf,
+          .block = ToBlockGeometry(encoded)};
+}
+
+// C and Fortran producers can store such text.
+nb::object ExportText(const std::string& text) {
+  PyObject* const result = PyUnicode_DecodeUTF8(text.data(), std::ssize(text), "surrogateescape");
+  if (result == nullptr) throw nb::python_error();
+  return nb::steal(result);
 }
 
 void BindExportedBuffer(nb::module_& module) {

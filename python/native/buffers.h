@@ -37,6 +37,9 @@ struct ExportedBuffer {
   bool is_writable = false;
 };
 
+// Decodes bytes that are not UTF-8 with `surrogateescape`.
+nb::object ExportText(const std::string& text);
+
 void BindExportedBuffer(nb::module_& module);
 
 // Returns the argument of decode_payload in rostrum/_payload.py.

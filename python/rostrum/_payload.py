@@ -18,12 +18,13 @@ from rostrum._arrays import (
     find_extension_name,
     load_extension_dtype,
 )
+from rostrum.blocks import encode_geometry, list_blocks
 from rostrum.errors import InvalidArgumentError
 
 if TYPE_CHECKING:
     from rostrum import _native
 
-# (name, dtype, array)
+# (name, dtype, array). That of a block, which is never an output, also has its geometry.
 EncodedArray: TypeAlias = tuple[str, str, NDArray[Any]]
 EncodedPayload: TypeAlias = bytes | bytearray | memoryview | EncodedArray | list[EncodedArray]
 
@@ -103,6 +104,18 @@ def _encode_array(name: str, data: Any, parameter: str, is_output: bool) -> Enco
         raise InvalidArgumentError(f"{parameter}: {error}") from None
 
 
+def _encode_entry(name: str, data: Any, parameter: str, is_output: bool) -> list[EncodedArray]:
+    """Encode an array, a Block or a list of Blocks."""
+    blocks = None if is_output else list_blocks(data)
+    if blocks is None:
+        return [_encode_array(name, data, parameter, is_output)]
+    entries: list[Any] = []
+    for block in blocks:
+        encoded = _encode_array(name, block.data, parameter, is_output)
+        entries.append((*encoded, encode_geometry(block, encoded[2].ndim, parameter)))
+    return entries
+
+
 def encode_payload(data: Any, parameter: str = "data") -> EncodedPayload:
     """Describe the memory of `data`, which is the argument `data` or `out`."""
     is_output = parameter == "out"
@@ -119,10 +132,12 @@ def encode_payload(data: Any, parameter: str = "data") -> EncodedPayload:
         if type(data) is not dict:
             check_mapping(data, parameter)
         return [
-            _encode_array(name, item, f"{parameter}[{name!r}]", is_output)
+            encoded
             for name, item in data.items()
+            for encoded in _encode_entry(name, item, f"{parameter}[{name!r}]", is_output)
         ]
-    return _encode_array("", data, parameter, is_output)
+    entries = _encode_entry("", data, parameter, is_output)
+    return entries[0] if len(entries) == 1 else entries
 
 
 def view_output(output: EncodedPayload) -> Any:
@@ -134,19 +149,23 @@ def view_output(output: EncodedPayload) -> Any:
     return memoryview(output)
 
 
-def _decode_array(array: _native.Array) -> NDArray[Any]:
-    name, dtype_text, shape, is_column_major, buffer = array
+def decode_dtype(name: str, dtype_text: str) -> np.dtype[Any]:
     if "@" in dtype_text and not dtype_text.endswith("}"):
         raise InvalidArgumentError(
             f"array {name!r} has the dtype {dtype_text!r}, the long double of another kind of "
             "processor; put it as float64"
         )
     try:
-        dtype = _build_dtype(json.loads(dtype_text) if dtype_text[0] == "{" else dtype_text)
+        return _build_dtype(json.loads(dtype_text) if dtype_text[0] == "{" else dtype_text)
     except (LookupError, SyntaxError, TypeError, ValueError) as error:
         raise InvalidArgumentError(
             f"the stored dtype {dtype_text!r} is invalid: {error}"
         ) from error
+
+
+def _decode_array(array: _native.Array) -> NDArray[Any]:
+    name, dtype_text, shape, is_column_major, buffer = array
+    dtype = decode_dtype(name, dtype_text)
     # A C++ or C producer states the dtype and the item size separately.
     memory = memoryview(buffer)
     if dtype.hasobject or dtype.itemsize * math.prod(shape) != len(memory):
@@ -160,5 +179,8 @@ def decode_payload(payload: _native.Payload) -> Any:
     if isinstance(payload, tuple):
         return _decode_array(payload)
     if isinstance(payload, list):
-        return {array[0]: _decode_array(array) for array in payload}
+        arrays: dict[str, list[NDArray[Any]]] = {}  # Only blocks can share a name.
+        for array in payload:
+            arrays.setdefault(array[0], []).append(_decode_array(array))
+        return {name: parts[0] if len(parts) == 1 else parts for name, parts in arrays.items()}
     return memoryview(payload)

@@ -5,9 +5,10 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <set>
+#include <map>
 
 #include "base/errors.h"
+#include "client/memory/block_geometry.h"
 #include "client/memory/portable_dtype.h"
 #include "protocol/codec.h"
 #include "protocol/records.h"
@@ -17,6 +18,7 @@ namespace {
 
 constexpr std::array<char, 4> kMagic = {'R', 'S', 'T', 'A'};
 constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kBlockFormatVersion = 2;  // The geometry of each array follows the entries.
 
 struct Preamble {
   std::array<char, 4> magic;
@@ -46,12 +48,15 @@ Result<uint64_t> ComputeArraySize(const ArrayDescription& array) {
 
 // Offsets follow from the descriptions, so a header cannot describe overlapping arrays.
 Result<std::vector<StoredArray>> AssignOffsets(const std::vector<ArrayDescription>& descriptions,
+                                               std::span<const StoredGeometry> geometries,
                                                uint64_t header_size) {
   std::vector<StoredArray> arrays;
-  std::set<std::string_view> names;
+  std::map<std::string_view, bool> is_block_by_name;
   uint64_t end = header_size;
   for (const ArrayDescription& description : descriptions) {
-    if (!names.insert(description.name).second) {
+    const bool is_block = arrays.size() < geometries.size() && geometries[arrays.size()];
+    const auto [entry, is_new] = is_block_by_name.try_emplace(description.name, is_block);
+    if (!is_new && !(is_block && entry->second)) {
       return MakeError(ErrorCode::kInvalidArgument, "array name {:?} is repeated",
                        description.name);
     }
@@ -59,6 +64,11 @@ Result<std::vector<StoredArray>> AssignOffsets(const std::vector<ArrayDescriptio
     ROSTRUM_RETURN_IF_ERROR(size);
     arrays.push_back({description, AlignUp(end, kArrayAlignment), *size});
     arrays.back().description.dtype = ConvertToHostDtype(description.dtype);
+    if (is_block) {
+      Result<BlockGeometry> block = DecodeGeometry(description, geometries[arrays.size() - 1]);
+      ROSTRUM_RETURN_IF_ERROR(block);
+      arrays.back().block = *std::move(block);
+    }
     end = arrays.back().offset + *size;
   }
   return arrays;
@@ -118,15 +128,19 @@ Result<EncodedPayload> EncodeHeader(PayloadKind kind, std::span<const ArrayView>
   for (const ArrayDescription& description : descriptions) {
     encoder.Write(ToVersion1Aggregate(description));
   }
+  const std::vector<StoredGeometry> geometries = EncodeGeometries(arrays);
+  if (!geometries.empty()) encoder.Write(geometries);
   if (header->size() > kMaxHeaderBytes) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "the names, dtypes and shapes of {} arrays take {} bytes; the limit is {}",
                      arrays.size(), header->size(), kMaxHeaderBytes);
   }
-  const Preamble preamble{kMagic, kFormatVersion, header->size()};
+  const Preamble preamble{kMagic, geometries.empty() ? kFormatVersion : kBlockFormatVersion,
+                          header->size()};
   std::memcpy(header->data(), &preamble, sizeof(preamble));
 
-  Result<std::vector<StoredArray>> stored_arrays = AssignOffsets(descriptions, header->size());
+  Result<std::vector<StoredArray>> stored_arrays =
+      AssignOffsets(descriptions, geometries, header->size());
   ROSTRUM_RETURN_IF_ERROR(stored_arrays);
   EncodedPayload encoded{kind, GetObjectSize(*stored_arrays, header->size()), ObjectMemory(*header),
                          std::move(*stored_arrays)};
@@ -153,9 +167,10 @@ Result<uint64_t> DecodeHeaderSize(ByteView prefix) {
   Preamble preamble{};
   if (prefix.size() >= sizeof(preamble)) std::memcpy(&preamble, prefix.data(), sizeof(preamble));
   if (preamble.magic != kMagic) return Status(ErrorCode::kCorruption, "array header is missing");
-  if (preamble.format_version != kFormatVersion) {
-    return MakeError(ErrorCode::kCorruption, "array header has format version {}; expected {}",
-                     preamble.format_version, kFormatVersion);
+  if (preamble.format_version != kFormatVersion && preamble.format_version != kBlockFormatVersion) {
+    return MakeError(ErrorCode::kCorruption,
+                     "array header has format version {}; expected {} or {}",
+                     preamble.format_version, kFormatVersion, kBlockFormatVersion);
   }
   if (preamble.header_size < sizeof(preamble) || preamble.header_size > kMaxHeaderBytes) {
     return MakeError(ErrorCode::kCorruption, "array header has size {}", preamble.header_size);
@@ -170,10 +185,14 @@ Result<std::vector<StoredArray>> DecodeHeader(PayloadKind kind, ByteView prefix,
   if (*header_size > prefix.size()) {
     return Status(ErrorCode::kCorruption, "array header is truncated");
   }
-  const auto descriptions =
-      Decode<std::vector<ArrayDescription>>(prefix.first(*header_size).subspan(sizeof(Preamble)));
-  ROSTRUM_RETURN_IF_ERROR(descriptions);
-  Result<std::vector<StoredArray>> arrays = AssignOffsets(*descriptions, *header_size);
+  Preamble preamble{};
+  std::memcpy(&preamble, prefix.data(), sizeof(preamble));
+  Decoder decoder(prefix.first(*header_size).subspan(sizeof(Preamble)));
+  const auto descriptions = decoder.ReadValue<std::vector<ArrayDescription>>();
+  std::vector<StoredGeometry> geometries;
+  if (preamble.format_version == kBlockFormatVersion) decoder.Read(geometries);
+  ROSTRUM_RETURN_IF_ERROR(decoder.Finish());
+  Result<std::vector<StoredArray>> arrays = AssignOffsets(descriptions, geometries, *header_size);
   if (!arrays.ok()) return Status(ErrorCode::kCorruption, arrays.status().message());
   if (GetObjectSize(*arrays, *header_size) != object_size ||
       (kind != PayloadKind::kNamedArrays && arrays->size() != 1)) {
@@ -219,6 +238,7 @@ Status DecodeStoredBytes(ByteView stored_bytes, Object& object) {
   for (StoredArray& array : *arrays) {
     object.arrays.push_back(
         MakeArrayView(std::move(array.description), stored_bytes.data() + array.offset));
+    object.arrays.back().block = std::move(array.block);
   }
   return {};
 }

@@ -32,6 +32,7 @@ struct StoredArray {
   ArrayDescription description;
   uint64_t offset = 0;  // Of its elements, in the stored bytes.
   uint64_t size = 0;
+  std::optional<BlockGeometry> block;  // Its ghost widths are not empty, unless the rank is 0.
 };
 
 // A payload as a sequence of stored bytes. `memory` refers to the payload's memory.
