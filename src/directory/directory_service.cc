@@ -74,6 +74,10 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ServeRunRequest<SyncRunRecordRequest>);
     AddRoute(&Shard::ServeRunRequest<CountStepsRequest>);
     AddRoute(&Shard::ServeRunRequest<CountPublishersRequest>);
+    AddRoute(&Shard::ServeRunRequest<ReadStepsRequest>);
+    AddRoute(&Shard::ServeRunRequest<AwaitStepsRequest>);
+    AddRoute(&Shard::ServeRunRequest<LeaseStepsRequest>);
+    AddRoute(&Shard::ServeRunRequest<ReportReadStepsRequest>);
     handlers_.Register<SampleNotice>([this](const SampleNotice& notice) {
       if (shards_.contains(notice.shard)) shards_.at(notice.shard)->OfferSample(notice);
     });

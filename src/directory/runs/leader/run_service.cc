@@ -17,6 +17,7 @@ void RunService::OnCommandApplied(const ShardCommand& command) {
     if (commit->metadata.run != 0) participant_.ScheduleReport(GetStreamName(commit->object.name));
   } else if (const auto* applied = std::get_if<ApplyRunRecordCommand>(&command)) {
     floor_sweeper_.OnRecordApplied(applied->stream);
+    steps_.WakeReaders(applied->stream);
   } else if (const auto* restore = std::get_if<RestoreRunsRequest>(&command)) {
     floor_sweeper_.OnRecordApplied(restore->stream);
     if (IsHomeShard(restore->stream)) coordinator_.ScheduleUpdate(restore->stream);

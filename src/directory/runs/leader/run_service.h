@@ -6,6 +6,7 @@
 #include "directory/runs/leader/floor_sweeper.h"
 #include "directory/runs/leader/run_coordinator.h"
 #include "directory/runs/leader/run_participant.h"
+#include "directory/steps/step_service.h"
 
 namespace rostrum {
 
@@ -31,6 +32,10 @@ class RunService {
     return participant_.CountPublishers(std::move(request));
   }
   Task<Result<EmptyReply>> Serve(ReportStepsRequest request);
+  auto Serve(ReadStepsRequest request) { return steps_.Serve(std::move(request)); }
+  auto Serve(AwaitStepsRequest request) { return steps_.Serve(std::move(request)); }
+  auto Serve(LeaseStepsRequest request) { return steps_.Serve(std::move(request)); }
+  auto Serve(ReportReadStepsRequest request) { return steps_.Serve(std::move(request)); }
 
   void OnCommandApplied(const ShardCommand& command);
 
@@ -44,6 +49,7 @@ class RunService {
   RunCoordinator coordinator_;
   RunParticipant participant_;
   FloorSweeper floor_sweeper_;
+  StepService steps_{context_};
 };
 
 }  // namespace rostrum

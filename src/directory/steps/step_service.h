@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "base/notifier.h"
+#include "directory/leader_context.h"
+#include "protocol/step_messages.h"
+
+namespace rostrum {
+
+// Serves the readers of whole steps, for one term. Its tables are soft state: after their loss,
+// members send theirs again, and at worst a step is delivered once more.
+class StepService {
+ public:
+  explicit StepService(const LeaderContext& context) : context_(context) {}
+
+  Task<Result<ReadStepsReply>> Serve(ReadStepsRequest request);
+  Task<Result<EmptyReply>> Serve(AwaitStepsRequest request);
+  Task<Result<LeaseStepsRequest::Reply>> Serve(LeaseStepsRequest request);
+  Task<Result<ReportReadStepsRequest::Reply>> Serve(ReportReadStepsRequest request);
+
+  // Call it when the stream's record has changed.
+  void WakeReaders(const std::string& stream);
+
+ private:
+  struct Lease {
+    uint64_t member = 0;
+    TimePoint expiry_time;
+  };
+
+  struct Group {
+    Epoch deletion_epoch{};
+    Revision rollback_revision = 0;
+    TimePoint request_time;
+    std::map<StepKey, Lease> leases;
+    uint32_t size = 0;                                 // Of the collective readers.
+    std::map<uint32_t, uint64_t> members;              // By rank.
+    std::map<StepKey, std::set<uint32_t>> read_ranks;  // Until the step is consumed.
+  };
+
+  // Fails with kNotFound if the stream was deleted after `epoch`.
+  Result<Group*> OpenGroup(const StepGroupMemberId& member, Epoch epoch);
+  void RemoveExpiredState();
+  static Status AdmitReader(const ReportReadStepsRequest& request, Group& group);
+
+  const LeaderContext& context_;
+  const TimePoint start_time_ = context_.loop().GetTime();
+  uint64_t table_id_ = 0;
+  TimePoint next_removal_time_;
+  std::map<std::pair<std::string, std::string>, Group> groups_;  // By stream and name.
+  std::map<std::string, Notifier> notifiers_;                    // By stream, while a reader waits.
+};
+
+}  // namespace rostrum

@@ -1,0 +1,137 @@
+// Requests to shards that find a stream's complete steps, and that divide them within a group. None
+// writes a log entry: a group's only durable state is its acknowledgement of a step's versions.
+#pragma once
+
+#include <compare>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/batch_messages.h"
+#include "protocol/run_record.h"
+
+namespace rostrum {
+
+// Identifies a step's versions, also if a rollback lets the stream repeat its number.
+struct StepKey {
+  int64_t step = 0;
+  Revision generation = 0;  // Of the last rollback to a lower step.
+
+  auto operator<=>(const StepKey&) const = default;
+};
+
+// What a shard has applied of a stream.
+struct StreamProgress {
+  Epoch applied_epoch{};
+  Epoch deletion_epoch{};  // The stream was not deleted after it.
+  Revision record_revision = 0;
+  Revision rollback_revision = 0;
+  bool is_rolling_back = false;
+  RunId run = 0;
+  std::optional<int64_t> newest_complete_step;
+  bool is_closed = false;
+  bool is_fenced = false;
+  bool retains_until_consumed = false;  // By the request's group.
+};
+
+// The live versions of one step, lost ones included.
+struct StepSummary {
+  uint64_t version_count = 0;
+  uint64_t unacknowledged_count = 0;  // By the request's group.
+  uint64_t run_name_count = 0;        // 0 if the stream has had no run.
+  RunId run = 0;
+  Revision generation = 0;
+  bool is_incomplete = false;  // The stream's runs have decided that it never completes.
+};
+
+struct ReadStepsReply {
+  StreamProgress progress;
+  std::map<int64_t, StepSummary> steps;  // Also has recent complete steps without a live version.
+  std::optional<int64_t> last_step;      // If set, the steps beyond it were not visited.
+  // The lowest step that remained after the rollbacks since `known_rollback_revision`.
+  int64_t rollback_step = kMaxStep;
+  // With `lists_versions`. The record of a lost version has only its name, number and run.
+  std::vector<LookupResult> versions;
+  std::optional<uint32_t> next_row;  // If set, further versions follow.
+};
+
+// A linearizable read of the steps from `min_step` to `max_step`.
+struct ReadStepsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ReadSteps"};
+  using Reply = ReadStepsReply;
+
+  GroupId shard{};
+  std::string stream;
+  Epoch epoch{};  // The shard first applies this map.
+  int64_t min_step = kMinStep;
+  int64_t max_step = kMaxStep;
+  bool is_descending = false;
+  uint32_t max_step_count = 1;
+  std::string group;
+  Revision known_rollback_revision = 0;
+  bool lists_versions = false;  // Of `min_step`.
+  uint32_t first_row = 0;
+};
+
+// The following go to the stream's home shard, whose leader keeps their state for its term. Members
+// repeat what they hold when they see another `table_id`.
+
+// Returns once the stream's record has another revision, a member releases a step, or `wait_time`
+// has passed.
+struct AwaitStepsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "AwaitSteps"};
+  using Reply = EmptyReply;
+
+  GroupId shard{};
+  std::string stream;
+  Revision known_revision = 0;
+  Duration wait_time{};
+};
+
+struct StepGroupMemberId {
+  std::string stream;
+  std::string group;
+  uint64_t id = 0;  // Random, and new in every subscription.
+};
+
+// For a member that shares the steps with others. A lease lasts for `failure_timeout`.
+struct LeaseStepsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "LeaseSteps"};
+  struct Reply {
+    std::optional<StepKey> step;  // The first of `candidates` that no other member holds.
+    uint64_t table_id = 0;
+  };
+
+  GroupId shard{};
+  Epoch epoch{};  // The request fails with kNotFound if the stream was deleted after it.
+  StepGroupMemberId member;
+  std::vector<StepKey> held_steps;
+  bool releases_steps = false;  // Ends the leases of `held_steps` instead of renewing them.
+  std::vector<StepKey> candidates;
+  uint64_t known_table_id = 0;
+};
+
+// For a collective reader.
+struct ReportReadStepsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ReportReadSteps"};
+  static constexpr size_t kMaxStepCount = 1024;
+  struct Reply {
+    uint64_t table_id = 0;
+    std::vector<StepKey> completed_steps;  // Those of `read_steps` that every reader has read.
+    // The steps that this reader has read, and that are not consumed, unless they are very many.
+    std::optional<std::vector<StepKey>> pending_steps;
+  };
+
+  GroupId shard{};
+  Epoch epoch{};  // As in LeaseStepsRequest.
+  StepGroupMemberId member;
+  uint32_t rank = 0;
+  uint32_t size = 0;
+  // The reader will read every unconsumed step, so the reports of its predecessor no longer count.
+  bool is_start = false;
+  std::vector<StepKey> read_steps;
+  std::vector<StepKey> consumed_steps;  // Their versions have been acknowledged.
+};
+
+}  // namespace rostrum
