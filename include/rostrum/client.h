@@ -29,6 +29,12 @@ namespace client {
 struct NameStateAccess;
 }  // namespace client
 
+// rostrum/step.h defines these.
+class Step;
+class StepSubscription;
+struct GetStepOptions;
+struct SubscribeStepsOptions;
+
 inline constexpr Duration kDefaultTimeout = std::chrono::seconds(60);
 inline constexpr Duration kNoTimeout = Duration::max();
 
@@ -350,6 +356,15 @@ class ROSTRUM_EXPORT Client {
                                                   const CallOptions& call = {});
   // Retires every matching version whose step is higher than `step`.
   Status RetireAfterStep(std::string_view pattern, int64_t step, const CallOptions& call = {});
+
+  // These two need a stream that has had a run, or a `name_count`. GetStep fails with kNotFound
+  // unless the step is complete, and with kRetired if any of its versions has retired.
+  Result<Step> GetStep(std::string_view stream, const GetStepOptions& options,
+                       const CallOptions& call = {});
+  // Delivers the complete steps in order.
+  Result<StepSubscription> SubscribeSteps(std::string_view stream,
+                                          const SubscribeStepsOptions& options,
+                                          const CallOptions& call = {});
 
   // Serves `recipe` on a background thread. `function` must be deterministic. Close waits until no
   // version relies on this worker and `function` has returned, for at most 60 s.

@@ -14,6 +14,7 @@
 #include "conversions.h"
 #include "dlpack_import.h"
 #include "sample_queue_binding.h"
+#include "steps.h"
 
 namespace rostrum::python {
 namespace {
@@ -389,6 +390,7 @@ NB_MODULE(_native, module) {
   rostrum::python::BindClient(module);
   rostrum::python::BindHandles(module);
   rostrum::python::BindBatches(module);
+  rostrum::python::BindSteps(module);
   rostrum::python::BindDlpackImport(module);
   rostrum::python::BindSampleQueue(module);
   rostrum::python::BindAcknowledgements(module);

@@ -1,6 +1,7 @@
 """Publish and fetch named, versioned objects between the stages of a running workflow."""
 
 from rostrum import _native
+from rostrum.blocks import Block
 from rostrum.client import Client, connect
 from rostrum.errors import (
     AlreadyExistsError,
@@ -29,6 +30,7 @@ from rostrum.objects import (
     VersionInfo,
 )
 from rostrum.pending_puts import PutFuture, Writer
+from rostrum.steps import BlockInfo, GlobalArray, Step, StepSubscription
 from rostrum.subscription import AckFuture, Event, Subscription
 
 __version__ = _native.version
@@ -38,12 +40,15 @@ __all__ = [
     "AlreadyExistsError",
     "Backlog",
     "BackpressureError",
+    "Block",
+    "BlockInfo",
     "CancelledError",
     "Client",
     "Error",
     "Event",
     "EventSequence",
     "FencedError",
+    "GlobalArray",
     "InvalidArgumentError",
     "Lineage",
     "LostError",
@@ -57,6 +62,8 @@ __all__ = [
     "Run",
     "RunStatus",
     "StaleSequenceError",
+    "Step",
+    "StepSubscription",
     "StreamInfo",
     "Subscription",
     "UnavailableError",

@@ -36,6 +36,7 @@ from rostrum.objects import (
 )
 from rostrum.pending_puts import PutFuture, Writer
 from rostrum.recipes import RecipeFunction, encode_lineage, start_recipe_thread
+from rostrum.steps import Step, StepSubscription
 from rostrum.subscription import Event, Subscription, encode_acks, encode_ranges
 
 
@@ -429,6 +430,40 @@ class Client:
     ) -> None:
         """Retire every matching version with a higher step, so that no step mixes two runs."""
         self._native.retire_after_step(pattern, step, timeout)
+
+    def get_step(
+        self,
+        stream: str,
+        step: int | None = None,
+        wait: bool = False,
+        timeout: float | None = DEFAULT_TIMEOUT,
+        *,
+        name_count: int | None = None,
+    ) -> Step:
+        """Return a complete step of `stream`, by default the newest.
+
+        A stream that has had no run needs `name_count`. A step that is not complete raises
+        NotFoundError, or is awaited with `wait`. One with a retired version raises RetiredError.
+        """
+        native = _native.get_step(self._native, stream, step, bool(wait), name_count, timeout)
+        return Step(native, self, stream)
+
+    def subscribe_steps(
+        self,
+        stream: str,
+        group: str | None = None,
+        timeout: float | None = DEFAULT_TIMEOUT,
+        *,
+        reader: tuple[int, int] | None = None,
+        name_count: int | None = None,
+    ) -> StepSubscription:
+        """Receive the complete steps of `stream` in order. The members of a `group` share them.
+
+        With `reader=(rank, size)`, every reader receives every step, which is consumed once all
+        have acknowledged it. A stream that has had no run needs `name_count`.
+        """
+        native = _native.subscribe_steps(self._native, stream, group, reader, name_count, timeout)
+        return StepSubscription(native, self, stream)
 
     def register_recipe(
         self, recipe: str, function: RecipeFunction, timeout: float | None = DEFAULT_TIMEOUT
