@@ -46,6 +46,7 @@ module rostrum_c_interface
     type(c_ptr) :: attributes
     integer(c_int64_t) :: run
     type(c_sequence) :: event_sequence = c_sequence()
+    type(c_ptr) :: blocks = c_null_ptr
   end type
 
   type, bind(c) :: c_range
@@ -64,6 +65,28 @@ module rostrum_c_interface
     integer(c_int64_t) :: struct_size
     type(c_ptr) :: group
     integer(c_int64_t) :: start_at_latest, copy, complete_steps
+  end type
+
+  type, bind(c) :: c_block
+    type(c_ptr) :: start = c_null_ptr, global_shape = c_null_ptr
+    type(c_ptr) :: ghost_before = c_null_ptr, ghost_after = c_null_ptr
+  end type
+
+  type, bind(c) :: c_get_step_options
+    integer(c_int64_t) :: struct_size, step, wait, name_count
+  end type
+
+  type, bind(c) :: c_subscribe_steps_options
+    integer(c_int64_t) :: struct_size
+    type(c_ptr) :: group
+    integer(c_int64_t) :: reader_rank, reader_size, name_count
+  end type
+
+  type, bind(c) :: c_array_read
+    type(c_ptr) :: array, selection
+    integer(c_int64_t) :: range_count
+    type(c_ptr) :: out, fill_value
+    integer(c_int64_t) :: fill_value_size
   end type
 
   interface
@@ -279,5 +302,97 @@ module rostrum_c_interface
       integer(c_int64_t), value :: step
       real(c_double), value :: timeout
     end function
+
+    integer(c_int) function rostrum_get_step(client, stream, options, timeout, step) bind(c)
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: stream(*)
+      type(c_get_step_options), intent(in) :: options
+      real(c_double), value :: timeout
+      type(c_ptr), intent(inout) :: step
+    end function
+
+    subroutine rostrum_free_step(step) bind(c)
+      import
+      type(c_ptr), value :: step
+    end subroutine
+
+    integer(c_int) function rostrum_describe_step(step, number, run, name_count) bind(c)
+      import
+      type(c_ptr), value :: step
+      integer(c_int64_t), intent(inout) :: number
+      integer(c_int64_t), intent(inout) :: run
+      integer(c_int64_t), intent(inout) :: name_count
+    end function
+
+    integer(c_int) function rostrum_get_step_version(step, index, object) bind(c)
+      import
+      type(c_ptr), value :: step
+      integer(c_int64_t), value :: index
+      type(c_ptr), intent(inout) :: object
+    end function
+
+    integer(c_int) function rostrum_get_step_object(step, name, options, timeout, object) bind(c)
+      import
+      type(c_ptr), value :: step
+      character(kind=c_char), intent(in) :: name(*)
+      type(c_ptr), value :: options
+      real(c_double), value :: timeout
+      type(c_ptr), intent(inout) :: object
+    end function
+
+    integer(c_int) function rostrum_list_step_arrays(step, array, timeout, object) bind(c)
+      import
+      type(c_ptr), value :: step
+      character(kind=c_char), intent(in) :: array(*)
+      real(c_double), value :: timeout
+      type(c_ptr), intent(inout) :: object
+    end function
+
+    integer(c_int) function rostrum_read_step(step, reads, read_count, timeout, objects) bind(c)
+      import
+      type(c_ptr), value :: step
+      type(c_array_read), intent(in) :: reads(*)
+      integer(c_int64_t), value :: read_count
+      real(c_double), value :: timeout
+      type(c_ptr), value :: objects
+    end function
+
+    integer(c_int) function rostrum_ack_step(step, timeout) bind(c)
+      import
+      type(c_ptr), value :: step
+      real(c_double), value :: timeout
+    end function
+
+    integer(c_int) function rostrum_subscribe_steps(client, stream, options, timeout, handle) bind(c)
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: stream(*)
+      type(c_subscribe_steps_options), intent(in) :: options
+      real(c_double), value :: timeout
+      type(c_ptr), intent(inout) :: handle
+    end function
+
+    integer(c_int) function rostrum_poll_step(subscription, timeout, step) bind(c)
+      import
+      type(c_ptr), value :: subscription
+      real(c_double), value :: timeout
+      type(c_ptr), intent(inout) :: step
+    end function
+
+    integer(c_int) function rostrum_has_step_subscription_ended(subscription) bind(c)
+      import
+      type(c_ptr), value :: subscription
+    end function
+
+    integer(c_int64_t) function rostrum_count_retired_steps(subscription) bind(c)
+      import
+      type(c_ptr), value :: subscription
+    end function
+
+    subroutine rostrum_close_step_subscription(subscription) bind(c)
+      import
+      type(c_ptr), value :: subscription
+    end subroutine
   end interface
 end module

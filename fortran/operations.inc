@@ -90,6 +90,7 @@
     real(real64), intent(in), optional :: timeout
     character(kind=c_char), allocatable, target :: attributes(:)
     type(c_array), allocatable, target :: descriptors(:)
+    type(c_block), allocatable, target :: blocks(:)
     type(c_payload) :: payload
     type(c_put_options) :: options
     integer(int64) :: committed_version, previous_version
@@ -104,6 +105,7 @@
     committed_version = 0
     if (present(version)) version = 0
     call validate_arrays(values, .false., status)
+    if (status == rostrum_ok) call describe_blocks(values, blocks, options%blocks, status)
     if (status /= rostrum_ok) return
     if (present(future)) then
       previous_status = rostrum_ok

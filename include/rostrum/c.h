@@ -54,6 +54,8 @@ typedef struct rostrum_writer rostrum_writer;
 typedef struct rostrum_subscription rostrum_subscription;
 typedef struct rostrum_name_iterator rostrum_name_iterator;
 typedef struct rostrum_version_iterator rostrum_version_iterator;
+typedef struct rostrum_step rostrum_step;
+typedef struct rostrum_step_subscription rostrum_step_subscription;
 
 typedef struct rostrum_array {
   const char* name;  /* May be NULL unless the array is one of several named arrays. */
@@ -122,6 +124,14 @@ typedef struct rostrum_stream_info {
   int64_t is_closed;
 } rostrum_stream_info;
 
+/* Where an array lies in a global array. Each field has one element for each axis. */
+typedef struct rostrum_block {
+  const uint64_t* start; /* Of the first element that is no ghost cell. NULL for a plain array. */
+  const uint64_t* global_shape;
+  const uint64_t* ghost_before; /* These two may be NULL. */
+  const uint64_t* ghost_after;
+} rostrum_block;
+
 typedef struct rostrum_put_options {
   uint64_t struct_size;
   int64_t step;
@@ -129,11 +139,10 @@ typedef struct rostrum_put_options {
   const char* attributes;          /* A JSON object, or NULL. */
   int64_t run;                     /* If absent, $ROSTRUM_RUN gives it. */
   rostrum_sequence event_sequence; /* Instead of `sequence`: commits once, in any order. */
+  const rostrum_block* blocks;     /* NULL, or one for each array. Blocks may share a name. */
 } rostrum_put_options;
-#define ROSTRUM_PUT_OPTIONS_INIT                                                             \
-  {                                                                                          \
-    sizeof(rostrum_put_options), ROSTRUM_NONE, ROSTRUM_NONE, NULL, ROSTRUM_NONE, { 0, 0, 0 } \
-  }
+#define ROSTRUM_PUT_OPTIONS_INIT \
+  { sizeof(rostrum_put_options), ROSTRUM_NONE, ROSTRUM_NONE, NULL, ROSTRUM_NONE, {0, 0, 0}, NULL }
 
 /* `count` indexes of one axis from `start`, which counts from 0. `step` may be negative, but not 0.
  */
@@ -179,6 +188,43 @@ typedef struct rostrum_subscribe_options {
 } rostrum_subscribe_options;
 #define ROSTRUM_SUBSCRIBE_OPTIONS_INIT \
   { sizeof(rostrum_subscribe_options), NULL, 0, 1, 0 }
+
+typedef struct rostrum_get_step_options {
+  uint64_t struct_size;
+  int64_t step; /* If absent, the newest complete one. */
+  int64_t wait;
+  int64_t name_count; /* For a stream that has had no run. */
+} rostrum_get_step_options;
+#define ROSTRUM_GET_STEP_OPTIONS_INIT \
+  { sizeof(rostrum_get_step_options), ROSTRUM_NONE, 0, ROSTRUM_NONE }
+
+typedef struct rostrum_subscribe_steps_options {
+  uint64_t struct_size;
+  const char* group;   /* May be NULL. */
+  int64_t reader_rank; /* Unless these two are absent, every reader receives every step. */
+  int64_t reader_size;
+  int64_t name_count; /* For a stream that has had no run. */
+} rostrum_subscribe_steps_options;
+#define ROSTRUM_SUBSCRIBE_STEPS_OPTIONS_INIT \
+  { sizeof(rostrum_subscribe_steps_options), NULL, ROSTRUM_NONE, ROSTRUM_NONE, ROSTRUM_NONE }
+
+/* A box of a global array. Every pointer may be NULL. */
+typedef struct rostrum_array_read {
+  const char* array;              /* NULL for versions that are one array. */
+  const rostrum_range* selection; /* As in rostrum_get_options. */
+  uint64_t range_count;
+  const rostrum_array* out; /* Writable memory with the array's dtype and the box's shape. */
+  const void* fill_value;   /* One element, for those that no block covers. */
+  uint64_t fill_value_size;
+} rostrum_array_read;
+
+/* A part of a global array, without its ghost cells. Its pointers are valid until
+ * rostrum_free_step. */
+typedef struct rostrum_step_block {
+  const char* name; /* Of the version. */
+  const uint64_t* start;
+  const uint64_t* shape;
+} rostrum_step_block;
 
 /* Describes this thread's last error. Valid until its next error. */
 const char* rostrum_get_error_message(void);
@@ -300,6 +346,41 @@ rostrum_status rostrum_find_complete_step(rostrum_client* client, const char* pa
                                           int64_t name_count, double timeout, int64_t* step);
 rostrum_status rostrum_retire_after_step(rostrum_client* client, const char* pattern, int64_t step,
                                          double timeout);
+
+/* rostrum/step.h documents the following operations. */
+rostrum_status rostrum_get_step(rostrum_client* client, const char* stream,
+                                const rostrum_get_step_options* options, double timeout,
+                                rostrum_step** step);
+void rostrum_free_step(rostrum_step* step);
+/* Each result may be NULL. */
+rostrum_status rostrum_describe_step(rostrum_step* step, int64_t* number, int64_t* run,
+                                     int64_t* name_count);
+/* Describes a version without its payload. Sets `object` to NULL after the last `index`. */
+rostrum_status rostrum_get_step_version(rostrum_step* step, int64_t index, rostrum_object** object);
+rostrum_status rostrum_get_step_object(rostrum_step* step, const char* name,
+                                       const rostrum_get_options* options, double timeout,
+                                       rostrum_object** object);
+/* The payload of `object` describes the global `array`, or all of them if that is NULL. It has no
+ * data. */
+rostrum_status rostrum_list_step_arrays(rostrum_step* step, const char* array, double timeout,
+                                        rostrum_object** object);
+/* Sets the name of `block` to NULL after the last `index`. */
+rostrum_status rostrum_get_step_block(rostrum_step* step, const char* array, int64_t index,
+                                      double timeout, rostrum_step_block* block);
+/* Sets one element of `objects` for each read. It may be NULL if every read has an `out`. */
+rostrum_status rostrum_read_step(rostrum_step* step, const rostrum_array_read* reads,
+                                 uint64_t read_count, double timeout, rostrum_object** objects);
+rostrum_status rostrum_ack_step(rostrum_step* step, double timeout);
+
+rostrum_status rostrum_subscribe_steps(rostrum_client* client, const char* stream,
+                                       const rostrum_subscribe_steps_options* options,
+                                       double timeout, rostrum_step_subscription** subscription);
+/* Sets `step` to NULL at the timeout, and once the subscription has ended. */
+rostrum_status rostrum_poll_step(rostrum_step_subscription* subscription, double timeout,
+                                 rostrum_step** step);
+int rostrum_has_step_subscription_ended(const rostrum_step_subscription* subscription);
+int64_t rostrum_count_retired_steps(const rostrum_step_subscription* subscription);
+void rostrum_close_step_subscription(rostrum_step_subscription* subscription);
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

@@ -65,6 +65,10 @@ class BatchExporter {
       if (view == nullptr) throw nb::python_error();
       return nb::steal(view);
     }
+    if (std::ranges::any_of(object.arrays,
+                            [](const auto& array) { return array.block.has_value(); })) {
+      return decode_payload_(ExportPayload(object));  // A name can have several blocks.
+    }
     // decode_payload checks the first array of each dtype, and the others reuse its result.
     if (!std::ranges::all_of(object.arrays, [this](const auto& array) { return IsKnown(array); })) {
       nb::object data = decode_payload_(ExportPayload(object));

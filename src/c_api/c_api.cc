@@ -102,8 +102,8 @@ rostrum_status rostrum_delete_stream(rostrum_client* client, const char* stream,
 rostrum_status rostrum_put(rostrum_client* client, const char* name, const rostrum_payload* payload,
                            const rostrum_put_options* options, double timeout, int64_t* version) {
   return RunCall([&] {
-    StoreVersion(REQUIRE(client)->Put(REQUIRE(name), ToPayload(payload), ToPutOptions(options),
-                                      ToCallOptions(timeout)),
+    StoreVersion(REQUIRE(client)->Put(REQUIRE(name), ToPayload(payload, options),
+                                      ToPutOptions(options), ToCallOptions(timeout)),
                  version);
   });
 }
@@ -113,8 +113,9 @@ rostrum_status rostrum_put_async(rostrum_client* client, const char* name,
                                  double timeout, rostrum_future** future) {
   return RunCall([&] {
     REQUIRE(future);
-    *future = CreateHandle<rostrum_future>(Unwrap(REQUIRE(client)->PutAsync(
-        REQUIRE(name), ToPayload(payload), ToPutOptions(options), ToCallOptions(timeout))));
+    *future = CreateHandle<rostrum_future>(
+        Unwrap(REQUIRE(client)->PutAsync(REQUIRE(name), ToPayload(payload, options),
+                                         ToPutOptions(options), ToCallOptions(timeout))));
   });
 }
 
@@ -130,8 +131,9 @@ rostrum_status rostrum_allocate(rostrum_client* client, const char* name,
   return RunCall([&] {
     REQUIRE(writer);
     REQUIRE(data);
-    *writer = CreateHandle<rostrum_writer>(Unwrap(REQUIRE(client)->Allocate(
-        REQUIRE(name), ToArrayView(layout), ToPutOptions(options), ToCallOptions(timeout))));
+    *writer = CreateHandle<rostrum_writer>(
+        Unwrap(REQUIRE(client)->Allocate(REQUIRE(name), ToArrayView(layout, options),
+                                         ToPutOptions(options), ToCallOptions(timeout))));
     *data = FindHandle(*writer)->GetData().data();
   });
 }

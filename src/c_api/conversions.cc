@@ -15,6 +15,16 @@ std::optional<Duration> ToOptionalDuration(const char* parameter, double seconds
   return seconds < 0 ? std::nullopt : std::optional(FromSeconds(seconds));
 }
 
+void SetBlock(const rostrum_block* block, ArrayView& array) {
+  if (block == nullptr || block->start == nullptr) return;
+  const auto copy_values = [&](const uint64_t* values) {
+    return std::vector<uint64_t>(values, values == nullptr ? values : values + array.shape.size());
+  };
+  array.block = {copy_values(block->start),
+                 copy_values(RequirePointer("global_shape", block->global_shape)),
+                 copy_values(block->ghost_before), copy_values(block->ghost_after)};
+}
+
 std::optional<Sequence> ToSequence(const rostrum_put_options& options) {
   const auto [source, origin, number] = options.event_sequence;
   if (source == 0) return ToOptional<uint64_t>("sequence", options.sequence);
@@ -66,6 +76,23 @@ Payload ToPayload(const rostrum_payload* payload) {
   for (const rostrum_array& array : ToSpan("arrays", payload->arrays, payload->array_count))
     arrays.push_back(ToArrayView(&array));
   return arrays;
+}
+
+ArrayView ToArrayView(const rostrum_array* array, const rostrum_put_options* options) {
+  ArrayView view = ToArrayView(array);
+  SetBlock(CompleteOptions(options, ROSTRUM_PUT_OPTIONS_INIT).blocks, view);
+  return view;
+}
+
+Payload ToPayload(const rostrum_payload* payload, const rostrum_put_options* options) {
+  Payload result = ToPayload(payload);
+  const rostrum_block* blocks = CompleteOptions(options, ROSTRUM_PUT_OPTIONS_INIT).blocks;
+  if (auto* array = std::get_if<ArrayView>(&result)) SetBlock(blocks, *array);
+  if (auto* arrays = std::get_if<std::vector<ArrayView>>(&result);
+      arrays != nullptr && blocks != nullptr) {
+    for (ArrayView& array : *arrays) SetBlock(blocks++, array);
+  }
+  return result;
 }
 
 StreamOptions ToStreamOptions(const rostrum_stream_options* given) {

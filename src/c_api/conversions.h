@@ -74,6 +74,9 @@ std::vector<std::string> ToTexts(const char* parameter, const char* const* texts
 CallOptions ToCallOptions(double timeout);
 ArrayView ToArrayView(const rostrum_array* array);
 Payload ToPayload(const rostrum_payload* payload);
+// These two add the `blocks` of `options`.
+ArrayView ToArrayView(const rostrum_array* array, const rostrum_put_options* options);
+Payload ToPayload(const rostrum_payload* payload, const rostrum_put_options* options);
 StreamOptions ToStreamOptions(const rostrum_stream_options* given);
 StreamUpdate ToStreamUpdate(const rostrum_stream_options* given);
 PutOptions ToPutOptions(const rostrum_put_options* given);

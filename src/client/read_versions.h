@@ -1,7 +1,7 @@
 #pragma once
 
-#include <cstdint>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
 #include <mutex>
 #include <optional>
 #include <string_view>
@@ -22,7 +22,8 @@ class ReadVersions {
   std::optional<ObjectId> FindObject(std::string_view name, Version version) const;
 
  private:
-  using ObjectMap = boost::unordered_flat_map<std::pair<uint64_t, Version>, ObjectId>;  // With a hash of the name.
+  using ObjectMap = boost::unordered_flat_map<std::pair<uint64_t, Version>,
+                                              ObjectId>;  // With a hash of the name.
 
   mutable std::mutex mutex_;
   ObjectMap recent_objects_;

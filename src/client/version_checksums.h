@@ -1,8 +1,8 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <mutex>
-#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "protocol/records.h"
 

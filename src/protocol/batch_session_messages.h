@@ -34,7 +34,7 @@ struct GetManyReply {
   };
 
   std::vector<Entry> entries;  // One for each key.
-  DataLocation location;  // Shared, if it has the one pin of all the `arena_offset`s.
+  DataLocation location;       // Shared, if it has the one pin of all the `arena_offset`s.
 };
 
 struct GetManyRequest {

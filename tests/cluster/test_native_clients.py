@@ -1,5 +1,6 @@
 """C, C++ and Fortran programs that are built against an installation."""
 
+import functools
 import re
 
 import numpy as np
@@ -7,6 +8,7 @@ import pytest
 
 from client_programs import PROGRAMS, query_pkg_config
 from harness import SOURCE_DIRECTORY, make_environment, run_program
+from selections import assert_same_bytes, make_output, make_selection, select_elements
 
 WARNINGS = ["-Wall", "-Wextra", "-pedantic", "-Werror"]
 
@@ -30,6 +32,37 @@ def test_c_api(shared_cluster, prefix, tmp_path):
     np.testing.assert_array_equal(
         shared_cluster.connect().get("from_c").data, expected, strict=True
     )
+
+
+def test_c_steps(shared_cluster, prefix, tmp_path):
+    build_and_run(shared_cluster, prefix, tmp_path, "gcc", "-std=c99", PROGRAMS / "c_steps_test.c")
+    client = shared_cluster.connect()
+    step = client.get_step("c_steps", name_count=2)
+    assert step.read("c", np.s_[:2]).tolist() == [[0, 1], [10, 11]]
+    assert client.list_unacknowledged("c_steps/*", "analysis").ranges == []
+
+
+def test_column_major_blocks_match_numpy(shared_cluster, prefix, tmp_path):
+    module = query_pkg_config(prefix, "--variable=fortran_source")
+    options = ["-std=f2008", "-fcheck=all,no-array-temps"]
+    program = PROGRAMS / "fortran_steps_test.f90"
+    build_and_run(shared_cluster, prefix, tmp_path, "gfortran", *options, *module, program)
+    client = shared_cluster.connect()
+    assert client.list_unacknowledged("fortran_steps/*", "analysis").ranges == []
+    step = client.get_step("fortran_steps")
+    field = np.arange(120_000, dtype="i4").reshape((40, 50, 60), order="F")
+    assert step.read("c").flags.f_contiguous
+    random = np.random.default_rng(1)
+    for _ in range(100):
+        for array, read in [
+            (field, functools.partial(step.read, "c")),
+            (field[7:, 20:], functools.partial(step.get, "fortran_steps/1", array="c")),
+        ]:
+            selection = make_selection(random, array.shape)
+            expected = select_elements(array, selection)
+            out = make_output(random, expected)
+            read(selection=selection, out=out)
+            assert_same_bytes(out, expected, selection)
 
 
 def test_fortran_and_numpy_see_the_same_elements(shared_cluster, prefix, tmp_path):

@@ -26,7 +26,7 @@ class BatchGet {
         extends_timeout_(options.extends_timeout),
         results_(keys.size(), Status()),
         costs_(keys.size()),
- object_ids_(keys.size()) {}
+        object_ids_(keys.size()) {}
 
   Result<std::vector<Result<Object>>> Run(CallContext& call) {
     const Duration timeout = call.GetRemainingTime();

@@ -55,6 +55,10 @@ Status BindNamedArrays(std::span<const ArrayView> out, const std::vector<StoredA
   }
   std::map<std::string_view, const ArrayView*> out_by_name;
   for (const ArrayView& array : out) out_by_name[array.name] = &array;
+  if (out_by_name.size() != out.size()) {
+    return MakeError(ErrorCode::kInvalidArgument, "out repeats the name of an array of {:?}",
+                     object.info.name);
+  }
   for (const StoredArray& array : arrays) {
     const auto entry = out_by_name.find(array.description.name);
     if (entry == out_by_name.end()) {

@@ -30,11 +30,22 @@ Result<StoredArray> LocateArray(ObjectSource& source, const Object& object,
                                 const std::string& name) {
   const Result<std::vector<StoredArray>> arrays = ReadVerifiedHeader(source, object);
   ROSTRUM_RETURN_IF_ERROR(arrays);
-  for (StoredArray array : *arrays) {
-    if (std::exchange(array.description.name, "") == name) return array;
+  const auto has_name = [&](const StoredArray& array) { return array.description.name == name; };
+  const auto count = std::ranges::count_if(*arrays, has_name);
+  if (count == 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "version {} of {:?} has no array {:?}",
+                     object.info.version, object.info.name, name);
   }
-  return MakeError(ErrorCode::kInvalidArgument, "version {} of {:?} has no array {:?}",
-                   object.info.version, object.info.name, name);
+  if (count > 1) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "version {} of {:?} has {} blocks of array {:?}; get the whole object, or read "
+        "the array from its step",
+        object.info.version, object.info.name, count, name);
+  }
+  StoredArray array = *std::ranges::find_if(*arrays, has_name);
+  array.description.name.clear();
+  return array;
 }
 
 Status ValidatePart(const ObjectPart& part, const Object& object) {

@@ -51,14 +51,15 @@ Task<Result<session::GetManyReply>> BatchHandlers::GetObjects(session::GetManyRe
 
   session::GetManyReply reply{std::move(batch.entries)};
   if (!batch.inline_buffers.empty()) {
-    const auto buffers =
-        std::make_shared<std::vector<std::shared_ptr<ArenaBuffer>>>(std::move(batch.inline_buffers));
+    const auto buffers = std::make_shared<std::vector<std::shared_ptr<ArenaBuffer>>>(
+        std::move(batch.inline_buffers));
     reply.location = context_.pins.AddPin({buffers, buffers->front().get()});
   }
   co_return reply;
 }
 
-bool BatchHandlers::ExportFromMemory(size_t index, const std::shared_ptr<Copy>& copy, Batch& batch) {
+bool BatchHandlers::ExportFromMemory(size_t index, const std::shared_ptr<Copy>& copy,
+                                     Batch& batch) {
   VersionRecord& record = batch.lookups[index].record;
   if (!copy || copy->GetChecksum() != record.checksum) return false;
   std::shared_ptr<ArenaBuffer> memory = copy->PinMemory();

@@ -5,6 +5,7 @@
 #include "node/replica/replica_holder.h"
 #include "node/session/batch_handlers.h"
 #include "node/session/session_context.h"
+#include "node/steps/step_handlers.h"
 
 namespace rostrum {
 
@@ -25,6 +26,7 @@ class GetHandlers {
   ReplicaHolder& holder_;
   ReadAhead read_ahead_{context_};
   BatchHandlers batches_{context_};
+  StepHandlers steps_{context_};
   RpcHandlers handlers_;
 };
 

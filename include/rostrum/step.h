@@ -1,0 +1,110 @@
+// Complete steps of a stream, and the global arrays that their versions form.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "rostrum/client.h"
+
+namespace rostrum {
+
+struct GetStepOptions {
+  std::optional<int64_t> step;  // Defaults to the newest complete one.
+  bool wait = false;            // Waits for a step that is not complete yet.
+  // The number of names in a complete step. A stream that has had a run ignores it.
+  std::optional<uint64_t> name_count;
+};
+
+// One of `size` processes that all read every step. Ranks count from 0.
+struct CollectiveReader {
+  uint32_t rank = 0;
+  uint32_t size = 1;
+};
+
+struct SubscribeStepsOptions {
+  std::string group;  // Its members share the steps, unless they are collective readers.
+  std::optional<CollectiveReader> reader;
+  std::optional<uint64_t> name_count;  // As in GetStepOptions.
+};
+
+// The arrays of one name in all versions of a step. Blocks lie where their geometry says. Plain
+// arrays are joined along their first axis, in the order of Step::GetVersions.
+struct GlobalArray {
+  // Without its ghost cells.
+  struct Block {
+    std::string name;  // Of the version.
+    std::vector<uint64_t> start;
+    std::vector<uint64_t> shape;
+  };
+
+  ArrayView layout;  // It has no data, and is column-major if every block is.
+  std::vector<Block> blocks;
+};
+
+struct ArrayRead {
+  std::string array;  // Empty for versions that are one array.
+  Selection selection;
+  std::optional<Payload> out;  // As in GetOptions.
+  // One element, for the selected ones that no block covers. Without it, those are an error.
+  std::optional<std::vector<std::byte>> fill_value;
+};
+
+// One version of each name of a complete step, all of one run. It does not keep them from retiring.
+class ROSTRUM_EXPORT Step {
+ public:
+  class Impl;
+  explicit Step(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+  int64_t GetNumber() const;
+  RunId GetRun() const;
+  uint64_t GetEpoch() const;  // Like Backlog::epoch, for the step's versions.
+  // In the natural order of the names, in which "a/2" precedes "a/10". A lost version has only its
+  // name, number, step and run.
+  const std::vector<VersionInfo>& GetVersions() const;
+
+  Result<std::vector<std::string>> ListArrays(const CallOptions& call = {});
+  // The result is valid while any copy of the Step exists. Fails with kInvalidArgument if blocks
+  // overlap, or disagree in dtype or global shape. Both calls fail with kLost if any version is.
+  Result<const GlobalArray*> GetArray(std::string_view array, const CallOptions& call = {});
+  // Each result is one array. Only the selected bytes move, with few requests to each holder.
+  Result<Object> Read(const ArrayRead& read, const CallOptions& call = {});
+  Result<std::vector<Object>> ReadMany(std::span<const ArrayRead> reads,
+                                       const CallOptions& call = {});
+  // Like Client::Get. `options` must not select a version or an epoch.
+  Result<Object> Get(std::string_view name, const GetOptions& options = {},
+                     const CallOptions& call = {});
+
+  // Acknowledges every version for the subscription's group, or for this collective reader. Does
+  // nothing without a group.
+  Status Ack(const CallOptions& call = {});
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
+// Destroying its last handle and the Steps that it has returned closes it.
+class ROSTRUM_EXPORT StepSubscription {
+ public:
+  class Impl;
+  explicit StepSubscription(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+  // Returns the next step, or none at the timeout or once HasEnded is true.
+  Result<std::optional<Step>> Poll(const CallOptions& call = {});
+  // True after Close, and once the stream is deleted, or closed and fully delivered.
+  bool HasEnded() const;
+  // The number of complete steps that Poll has skipped, because versions of them had retired.
+  uint64_t GetRetiredCount() const;
+  // Hands the member's unacknowledged steps to the other members.
+  void Close();
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
+}  // namespace rostrum

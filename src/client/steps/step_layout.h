@@ -1,0 +1,40 @@
+// Assembles the global arrays of a step from the headers of its versions.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/get/array_selection.h"
+#include "rostrum/step.h"
+
+namespace rostrum::client {
+
+// Compares runs of digits by their value, so that "a/2" precedes "a/10".
+bool PrecedesNaturally(std::string_view first, std::string_view second);
+
+struct ArrayLayout {
+  struct Source {
+    size_t version_index = 0;
+    StoredArray array;
+    BoxMapping box;
+  };
+
+  Status status;  // If it is an error, the blocks form no array.
+  GlobalArray global;
+  std::vector<Source> sources;  // One for each of `global.blocks`.
+};
+
+struct StepLayout {
+  std::map<std::string, ArrayLayout, std::less<>> arrays;
+  // The error of a version whose header is lost or retired, and which may have had any block.
+  Status unknown_blocks;
+};
+
+// `headers` has one element for each of `versions`.
+StepLayout AssembleLayout(std::span<const VersionInfo> versions,
+                          std::vector<Result<std::vector<StoredArray>>> headers);
+
+}  // namespace rostrum::client
