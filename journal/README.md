@@ -57,6 +57,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## Runs and checkpoints (`directory/runs`, `archive`)
 
 - [Runs](runs.md)
+- [Silence never retires data](final-losses.md)
+- [A run with more names than its `name_count`](excess-names.md)
 - [Wrong answers at the edges of runs](run-corrections.md)
 - [Checkpoints: the cut, the pins and the restore](checkpoints.md)
 
@@ -94,6 +96,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## Puts and the node (`node`)
 
 - [The replica on the consumer's node, or on an idle peer](replica-placement.md)
+- [Why the first burst took two transfers](first-burst.md)
+- [One hedge rule for puts](put-hedging.md)
 - [Hand-off speed: the roofline, and the comparison with the baseline](handoff-speed.md)
 - [The rate of small puts](small-put-rate.md)
 - [Signals and limits that end every node at once](process-limits.md)

@@ -5,7 +5,6 @@
 #include <memory>
 
 #include "cluster/controller_service.h"
-#include "cluster/flush_report.h"
 #include "cluster/membership.h"
 #include "cluster/request_forwarder.h"
 #include "cluster/voter_fault_reporter.h"
@@ -34,6 +33,7 @@ struct NodeEnvironment {
   bool use_idle_peer_placement = false;  // See PutServices.
   uint64_t directory_memory_bytes = 0;   // See NodeEntry.
   uint64_t space_directory_id = 0;       // See NodeEntry.
+  PutTunables put_tunables;
 };
 
 // The services of one node, connected to one another. Construct and destroy it while no loop runs.
@@ -52,9 +52,6 @@ class Node {
     environment_.consensus_rpc.loop().Post([this] { consensus_view_.BeginExit(); });
   }
   Task<Status> SyncAllReplicas() { return holder_->SyncAllReplicas(); }
-  Task<> ReportFlush() {
-    return rostrum::ReportFlush(environment_.data_rpc.loop(), data_view_, leaders_);
-  }
   NodeUsage GetUsage() const;
   const ClusterView& view() const { return data_view_; }
   ClusterView& view() { return data_view_; }

@@ -38,6 +38,7 @@ class RunService {
   auto Serve(ReportReadStepsRequest request) { return steps_.Serve(std::move(request)); }
 
   void OnCommandApplied(const ShardCommand& command);
+  std::vector<std::string> ListProblems() const;
 
  private:
   bool IsHomeShard(const std::string& stream) const {
