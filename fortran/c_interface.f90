@@ -72,6 +72,10 @@ module rostrum_c_interface
     type(c_ptr) :: ghost_before = c_null_ptr, ghost_after = c_null_ptr
   end type
 
+  type, bind(c) :: c_run_options
+    integer(c_int64_t) :: struct_size, accept_loss
+  end type
+
   type, bind(c) :: c_get_step_options
     integer(c_int64_t) :: struct_size, step, wait, name_count
   end type
@@ -275,9 +279,10 @@ module rostrum_c_interface
       real(c_double), value :: timeout
     end function
 
-    integer(c_int) function rostrum_begin_run(client, stream, name_count, timeout, run, step) &
-        bind(c)
+    integer(c_int) function rostrum_begin_run_with_options(client, stream, name_count, options, &
+        timeout, run, step) bind(c)
       import
+      type(c_run_options), intent(in) :: options
       type(c_ptr), value :: client
       character(kind=c_char), intent(in) :: stream(*)
       integer(c_int64_t), value :: name_count

@@ -358,18 +358,21 @@
   end subroutine
 
   ! `step` is the step to resume from, or rostrum_none at a first start.
-  subroutine begin_run(self, stream, name_count, run, step, status, timeout)
+  subroutine begin_run(self, stream, name_count, run, step, status, timeout, accept_loss)
     class(rostrum_client), intent(in) :: self
     character(*), intent(in) :: stream
     integer, intent(in) :: name_count
     integer(int64), intent(out) :: run, step
     integer, intent(out) :: status
     real(real64), intent(in), optional :: timeout
+    logical, intent(in), optional :: accept_loss
+    type(c_run_options) :: options
 
     run = 0
     step = rostrum_none
-    status = rostrum_begin_run(self%handle, to_c_text(stream), int(name_count, int64), &
-      to_c_timeout(timeout), run, step)
+    options = c_run_options(c_sizeof(options), to_c_flag(accept_loss))
+    status = rostrum_begin_run_with_options(self%handle, to_c_text(stream), int(name_count, int64), &
+      options, to_c_timeout(timeout), run, step)
   end subroutine
 
   ! `step` is rostrum_none if no step is complete.

@@ -189,6 +189,14 @@ typedef struct rostrum_subscribe_options {
 #define ROSTRUM_SUBSCRIBE_OPTIONS_INIT \
   { sizeof(rostrum_subscribe_options), NULL, 0, 1, 0 }
 
+typedef struct rostrum_run_options {
+  uint64_t struct_size;
+  int64_t
+      accept_loss; /* Skips a lost step although its holders may still return. It then retires. */
+} rostrum_run_options;
+#define ROSTRUM_RUN_OPTIONS_INIT \
+  { sizeof(rostrum_run_options), 0 }
+
 typedef struct rostrum_get_step_options {
   uint64_t struct_size;
   int64_t step; /* If absent, the newest complete one. */
@@ -341,6 +349,10 @@ rostrum_status rostrum_retire_all(rostrum_client* client, const char* pattern, d
 /* Sets `step` to the step to resume from, or to ROSTRUM_NONE at a first start. */
 rostrum_status rostrum_begin_run(rostrum_client* client, const char* stream, int64_t name_count,
                                  double timeout, int64_t* run, int64_t* step);
+rostrum_status rostrum_begin_run_with_options(rostrum_client* client, const char* stream,
+                                              int64_t name_count,
+                                              const rostrum_run_options* options, double timeout,
+                                              int64_t* run, int64_t* step);
 /* Sets `step` to ROSTRUM_NONE if no step is complete. */
 rostrum_status rostrum_find_complete_step(rostrum_client* client, const char* pattern,
                                           int64_t name_count, double timeout, int64_t* step);

@@ -293,11 +293,20 @@ rostrum_status rostrum_retire(rostrum_client* client, const char* name, int64_t 
 
 rostrum_status rostrum_begin_run(rostrum_client* client, const char* stream, int64_t name_count,
                                  double timeout, int64_t* run, int64_t* step) {
+  return rostrum_begin_run_with_options(client, stream, name_count, nullptr, timeout, run, step);
+}
+
+rostrum_status rostrum_begin_run_with_options(rostrum_client* client, const char* stream,
+                                              int64_t name_count,
+                                              const rostrum_run_options* options, double timeout,
+                                              int64_t* run, int64_t* step) {
   return RunCall([&] {
     REQUIRE(run);
     REQUIRE(step);
+    const bool accepts_loss = CompleteOptions(options, ROSTRUM_RUN_OPTIONS_INIT).accept_loss != 0;
     const Run begun = Unwrap(REQUIRE(client)->BeginRun(
         REQUIRE(stream), NarrowInteger<uint64_t>("name_count", name_count),
+        BeginRunOptions{accepts_loss ? LossPolicy::kAccept : LossPolicy::kFail},
         ToCallOptions(timeout)));
     *run = begun.id;
     *step = begun.step.value_or(ROSTRUM_NONE);

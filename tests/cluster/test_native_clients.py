@@ -65,6 +65,20 @@ def test_column_major_blocks_match_numpy(shared_cluster, prefix, tmp_path):
             assert_same_bytes(out, expected, selection)
 
 
+def test_fortran_accepts_a_loss_only_on_request(start_cluster, prefix, tmp_path):
+    cluster = start_cluster(3, failure_timeout="2s")
+    client = cluster.connect("n2")
+    client.create_stream("field", tolerated_failures=0)
+    run = client.begin_run("field", 1).id
+    client.put("field/0", b"kept", step=1, run=run)
+    cluster.connect("n0").put("field/0", b"lost", step=2, run=run)
+    cluster.nodes[0].kill()
+    cluster.wait_for_status(lambda status: status["versions"]["lost"] == 1)
+    module = query_pkg_config(prefix, "--variable=fortran_source")
+    program = PROGRAMS / "fortran_accept_loss_test.f90"
+    build_and_run(cluster, prefix, tmp_path, "gfortran", "-std=f2008", *module, program)
+
+
 def test_fortran_and_numpy_see_the_same_elements(shared_cluster, prefix, tmp_path):
     field = np.ascontiguousarray(np.arange(105.0).reshape((3, 5, 7), order="F"))
     client = shared_cluster.connect()

@@ -57,7 +57,8 @@ static void check_reads(rostrum_step* step) {
   const uint64_t shape[] = {3, 1};
   const rostrum_array out = {NULL, "<i4", 4, 2, shape, NULL, column, 0};
   const rostrum_range column_box[] = {{0, 3, 1}, {1, 1, 1}}, row_box[] = {{1, 1, 1}};
-  rostrum_array_read reads[] = {{"c", column_box, 2, &out, NULL, 0}, {"c", row_box, 1, NULL, NULL, 0}};
+  rostrum_array_read reads[] = {{"c", column_box, 2, &out, NULL, 0},
+                                {"c", row_box, 1, NULL, NULL, 0}};
   EXPECT(rostrum_read_step(step, reads, 1, kTimeout, NULL) == ROSTRUM_INVALID_ARGUMENT);
   reads[0].fill_value = &fill_value;
   reads[0].fill_value_size = sizeof(fill_value);
