@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "client/get/output_binding.h"
 #include "client/steps/step_versions.h"
@@ -11,9 +12,13 @@
 namespace rostrum {
 namespace {
 
+bool PrecedesNaturally(const std::string& first, const std::string& second) {
+  return strverscmp(first.c_str(), second.c_str()) < 0;
+}
+
 session::StepReply SortVersions(session::StepReply reply) {
-  std::ranges::sort(reply.versions.entries, client::PrecedesNaturally,
-                    [](const auto& entry) -> std::string_view { return entry.info.name; });
+  std::ranges::sort(reply.versions.entries, PrecedesNaturally,
+                    [](const auto& entry) -> const std::string& { return entry.info.name; });
   return reply;
 }
 
@@ -199,7 +204,7 @@ Result<Object> Step::Get(std::string_view name, const GetOptions& options,
   }
   const std::vector<VersionInfo>& versions = impl_->versions_;
   const auto info =
-      std::ranges::lower_bound(versions, name, client::PrecedesNaturally, &VersionInfo::name);
+      std::ranges::lower_bound(versions, std::string(name), PrecedesNaturally, &VersionInfo::name);
   if (info == versions.end() || info->name != name) {
     return MakeError(ErrorCode::kNotFound, "step {} of stream {:?} has no name {:?}", GetNumber(),
                      impl_->stream_, name);

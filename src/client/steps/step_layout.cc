@@ -12,13 +12,6 @@ namespace {
 
 using LayoutSource = ArrayLayout::Source;
 
-// Removes a run of digits, and returns it without its leading zeros.
-std::string_view TakeNumber(std::string_view& text) {
-  const std::string_view digits = text.substr(0, text.find_first_not_of("0123456789"));
-  text.remove_prefix(digits.size());
-  return digits.substr(std::min(digits.find_first_not_of('0'), digits.size()));
-}
-
 class ArrayAssembler {
  public:
   ArrayAssembler(std::span<const VersionInfo> versions, std::vector<LayoutSource>& sources)
@@ -138,25 +131,6 @@ class ArrayAssembler {
 };
 
 }  // namespace
-
-bool PrecedesNaturally(std::string_view first, std::string_view second) {
-  const auto is_digit = [](char character) { return character >= '0' && character <= '9'; };
-  std::string_view left = first;
-  std::string_view right = second;
-  while (!left.empty() && !right.empty()) {
-    if (is_digit(left[0]) && is_digit(right[0])) {
-      const std::string_view left_number = TakeNumber(left);
-      const std::string_view right_number = TakeNumber(right);
-      if (left_number == right_number) continue;
-      return std::pair(left_number.size(), left_number) <
-             std::pair(right_number.size(), right_number);
-    }
-    if (left[0] != right[0]) return left.substr(0, 1) < right.substr(0, 1);
-    left.remove_prefix(1);
-    right.remove_prefix(1);
-  }
-  return left.size() == right.size() ? first < second : left.empty();
-}
 
 StepLayout AssembleLayout(std::span<const VersionInfo> versions,
                           std::vector<Result<std::vector<StoredArray>>> headers) {

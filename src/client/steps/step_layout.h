@@ -4,16 +4,12 @@
 #include <map>
 #include <span>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "client/get/array_selection.h"
 #include "rostrum/step.h"
 
 namespace rostrum::client {
-
-// Compares runs of digits by their value, so that "a/2" precedes "a/10".
-bool PrecedesNaturally(std::string_view first, std::string_view second);
 
 struct ArrayLayout {
   struct Source {

@@ -93,7 +93,7 @@ StepSummary SummarizeStep(const ShardState& state, const ReadStepsRequest& reque
   return {
       .version_count = ids.size(),
       .unacknowledged_count = static_cast<uint64_t>(std::ranges::count_if(ids, is_unacknowledged)),
-      .run_name_count = run.name_count,
+      .run_name_count = run.GetRequiredNameCount(),
       .run = run.id,
       .generation = GetStepGeneration(state.runs().GetStream(request.stream).rollbacks, step),
       .is_incomplete =
