@@ -5,6 +5,7 @@
 #include <mutex>
 #include <numeric>
 
+#include "base/checksum.h"
 #include "client/get/object_loader.h"
 #include "client/memory/object_encoding.h"
 #include "protocol/batch_session_messages.h"
@@ -161,19 +162,16 @@ class BatchGet {
   // As for a get, an inline object is a copy also without `options_.copy`.
   Result<Object> CopyFromArena(session::GetManyReply::Entry& entry, Connection& connection) const {
     session::ObjectReply& reply = entry.object.value();
-    const Extent extent{entry.arena_offset.value(), reply.object.size};
     ROSTRUM_RETURN_IF_ERROR(ValidateDescriptor(reply.object));
     if (connection.arena() == nullptr) {
       return Status(ErrorCode::kUnavailable, "the node sent an arena location over TCP");
     }
-    const Result<ObjectMemory> source =
-        connection.arena()->GetMemory(reply.object, {&extent, 1}, ArenaAccess::kReadOnly);
-    ROSTRUM_RETURN_IF_ERROR(source);
     // One allocation, and no aligned one, which takes glibc several times as long.
-    auto memory = std::make_shared_for_overwrite<std::byte[]>(extent.length + kArrayAlignment);
+    auto memory = std::make_shared_for_overwrite<std::byte[]>(reply.object.size + kArrayAlignment);
     const uint64_t padding = -reinterpret_cast<uintptr_t>(memory.get()) % kArrayAlignment;
-    const MutableByteView bytes(memory.get() + padding, extent.length);
-    if (source->ReadWithChecksum(0, bytes) != reply.info.checksum) {
+    const MutableByteView bytes(memory.get() + padding, reply.object.size);
+    if (!connection.arena()->ReadBytes(entry.arena_offset.value(), bytes).ok() ||
+        ComputeChecksum(bytes) != reply.info.checksum) {
       return Status(ErrorCode::kUnavailable, "the node's copy fails its checksum");
     }
     Object object{.info = std::move(reply.info),

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/file.h"
 
 namespace rostrum::client {
 namespace {
@@ -81,6 +82,10 @@ Result<ObjectMemory> ArenaMapping::GetMemory(const ObjectDescriptor& object,
   memory.SetOwner(
       std::make_shared<ExtentUse>(mapping, extents.first(extent_count), std::move(pin), retention));
   return memory;
+}
+
+Status ArenaMapping::ReadBytes(uint64_t offset, MutableByteView destination) const {
+  return ReadAt(arena_, offset, destination);
 }
 
 void ArenaMapping::UnmapWritablePages(std::span<const Extent> extents) {

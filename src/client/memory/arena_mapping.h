@@ -37,6 +37,10 @@ class ArenaMapping {
                                  ArenaAccess access, std::shared_ptr<const void> pin,
                                  PageRetention retention);
 
+  // Copies a few bytes without mapping them, so that reads all over the arena neither fault nor
+  // grow the resident set.
+  Status ReadBytes(uint64_t offset, MutableByteView destination) const;
+
   // Lets `extents`, which GetMemory accepted, leave the resident set although their memory is
   // alive.
   void UnmapWritablePages(std::span<const Extent> extents);
