@@ -126,7 +126,7 @@ class Step:
                 isinstance(read, tuple | list) and len(read) == 2
             ):
                 raise InvalidArgumentError(
-                    f"reads has {read!r:.200}; each must be an (array, selection) or an array's name"
+                    f"reads has {read!r:.200}; each must be an array or an (array, selection)"
                 )
             array, selection = (read, None) if isinstance(read, str) else read
             fill_bytes = self._encode_fill_value(array, fill_value, timeout)

@@ -1,5 +1,6 @@
 """subscribe_steps, for single subscribers, shared groups and collective readers."""
 
+import itertools
 import os
 import signal
 import subprocess
@@ -69,7 +70,7 @@ def test_members_share_the_steps(shared_cluster, stream):
         client.close_stream(stream)
         numbers = [result.result() for result in results]
     assert all(member_numbers == sorted(member_numbers) for member_numbers in numbers)
-    assert sorted(sum(numbers, [])) == list(range(3, 200))
+    assert sorted(itertools.chain(*numbers)) == list(range(3, 200))
     assert list_retained_steps(client, stream) == []
 
 
@@ -222,7 +223,7 @@ def test_groups_consume_every_step_while_nodes_fail(start_cluster, is_collective
     if is_collective:
         assert numbers == [list(range(1, 101)), list(range(101)), list(range(101))]
     else:
-        assert set(sum(numbers, [])) == set(range(101))
+        assert set(itertools.chain(*numbers)) == set(range(101))
 
 
 def test_forked_child_becomes_a_member(shared_cluster, stream):
