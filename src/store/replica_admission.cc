@@ -37,9 +37,14 @@ Status ReplicaAdmission::AdmitReplica(const ObjectDescriptor& object, const Copy
   constexpr Duration kReportTime = std::chrono::minutes(1);
   const CopyPurpose purpose = options.purpose;
   const uint64_t size = Arena::GetFootprint(object);
-  if (purpose == CopyPurpose::kDelivery && spiller_.GetExcessBytes(Watermark::kSpill, size) > 0 &&
-      table_.GetBacklogLength(object.name) >= kMaxDeliveryBacklog) {
-    return {ErrorCode::kBackpressure, "the consumer on the node lags"};
+  if (purpose == CopyPurpose::kDelivery && spiller_.GetExcessBytes(Watermark::kSpill, size) > 0) {
+    const size_t backlog_length = table_.GetBacklogLength(object.name);
+    if (backlog_length > 0) spiller_.StartEarlySpill();
+    // The replica would only move to another node, and return when its consumer needs it.
+    if (backlog_length >= kMaxDeliveryBacklog &&
+        spiller_.GetExcessBytes(Watermark::kOverflow, size) > 0) {
+      return {ErrorCode::kBackpressure, "the consumer on the node lags, and so does its spill"};
+    }
   }
   if (purpose == CopyPurpose::kOverflow &&
       (spiller_.GetExcessBytes(Watermark::kFullRate) > 0 ||

@@ -15,7 +15,7 @@ namespace rostrum {
 class ReplicaAdmission {
  public:
   ReplicaAdmission(EventLoop& loop, const Arena& arena, CopyTable& table, DiskSpace& space,
-                   const Spiller& spiller, uint64_t max_copy_count)
+                   Spiller& spiller, uint64_t max_copy_count)
       : loop_(loop),
         arena_(arena),
         table_(table),
@@ -80,7 +80,7 @@ class ReplicaAdmission {
   const Arena& arena_;
   const CopyTable& table_;
   DiskSpace& space_;
-  const Spiller& spiller_;
+  Spiller& spiller_;
   const uint64_t max_copy_count_;
   UsableShares shares_;
   Store::StreamFilter is_durable_;

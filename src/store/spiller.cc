@@ -6,6 +6,9 @@
 namespace rostrum {
 namespace {
 
+// Longer than the usual time between two bursts.
+constexpr Duration kEarlySpillTime = std::chrono::seconds(10);
+
 bool IsPackable(const StoredCopy& copy) { return PackBatch::IsPackable(copy.GetDescriptor()); }
 
 }  // namespace
@@ -24,6 +27,16 @@ uint64_t Spiller::GetExcessBytes(Watermark watermark, uint64_t added_bytes) cons
                                    table_.GetResidentBytes(Residency::kDirty) +
                                    table_.GetResidentBytes(Residency::kWriting);
   return SubtractSaturating(unwritten_bytes + added_bytes, ram_bytes_ * ToInteger(watermark) / 100);
+}
+
+void Spiller::StartEarlySpill() {
+  early_spill_end_time_ = loop_.MakeDeadline(kEarlySpillTime);
+  StartSpills();
+}
+
+uint64_t Spiller::GetSpillDemandBytes() const {
+  const bool is_early = !loop_.HasPassed(early_spill_end_time_);
+  return GetExcessBytes(is_early ? Watermark::kEarlySpill : Watermark::kSpill);
 }
 
 Task<> Spiller::AwaitOverflow() {
@@ -49,7 +62,7 @@ SpillDemand Spiller::GetDemand() const {
   if (GetExcessBytes(Watermark::kFullRate) > 0 || !loop_.HasPassed(overflow_end_time_)) {
     return {kUnlimitedRate, burst_end_time_};
   }
-  return {static_cast<double>(std::max(GetExcessBytes(Watermark::kSpill), kMinRate)),
+  return {static_cast<double>(std::max(GetSpillDemandBytes(), kMinRate)),
           burst_end_time_};
 }
 
@@ -63,7 +76,7 @@ void Spiller::StartSpills() {
     overflow_end_time_ = loop_.MakeDeadline(std::chrono::seconds(1));
     overflowed_.NotifyAll();
   }
-  while (GetExcessBytes(Watermark::kSpill) > table_.GetResidentBytes(Residency::kWriting) &&
+  while (GetSpillDemandBytes() > table_.GetResidentBytes(Residency::kWriting) &&
          write_count_ < kMaxWriteCount &&
          (write_count_ < kMinWriteCount ||
           table_.GetResidentBytes(Residency::kWriting) < kTargetWritingBytes)) {

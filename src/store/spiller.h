@@ -11,6 +11,7 @@ namespace rostrum {
 
 // Thresholds on the replicas that exist only in RAM, in percent of the arena.
 enum class Watermark : uint8_t {
+  kEarlySpill = 20,  // Replaces kSpill while the node receives for a consumer that lags.
   kSpill = 50,     // Spill starts, at a rate that is proportional to the excess.
   kFullRate = 60,  // Spill runs at the disk's rate, and the node accepts no overflow.
   kOverflow = 70,  // The disk does not keep up, so replicas move to other nodes.
@@ -40,6 +41,10 @@ class Spiller {
   // Returns by how much `watermark` would be exceeded with `added_bytes` more of replicas.
   uint64_t GetExcessBytes(Watermark watermark, uint64_t added_bytes = 0) const;
 
+  // Spills from Watermark::kEarlySpill for a while, so that the next burst fits below
+  // Watermark::kOverflow, and stays on this node.
+  void StartEarlySpill();
+
   // Returns once Watermark::kOverflow is exceeded, and the burst of puts that exceeded it is over.
   Task<> AwaitOverflow();
 
@@ -53,6 +58,7 @@ class Spiller {
   void RecordDisplacement();
 
  private:
+  uint64_t GetSpillDemandBytes() const;
   uint64_t GetSpillableBytes(bool is_pack) const;
   std::vector<StoredCopy*> SampleVictims();
   void StartPackWrite(std::vector<StoredCopy*> victims);
@@ -71,6 +77,7 @@ class Spiller {
   Notifier overflowed_{loop_};
   // Moves keep the excess low, which must not slow the spill that they only supplement.
   TimePoint overflow_end_time_;
+  TimePoint early_spill_end_time_;
   std::atomic<TimePoint> burst_end_time_;
   uint64_t min_pack_space_bytes_ = 0;
   uint64_t reserved_disk_bytes_ = 0;

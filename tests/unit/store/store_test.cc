@@ -125,10 +125,28 @@ TEST_F(StoreTest, RepairAtTheCopyLimitLeavesCopiesForSeveralRetainedOutputs) {
   EXPECT_TRUE(PutObject(100, "model").ok());
 }
 
-TEST_F(StoreTest, DeclinesDeliveriesToALaggingConsumerOnceTheyWouldSpill) {
-  for (int i = 0; i < 4; ++i) EXPECT_TRUE(PutObject(kMiB, "a/0", CopyPurpose::kDelivery).ok());
+TEST_F(StoreTest, DeclinesDeliveriesToALaggingConsumerOnceTheyWouldOverflow) {
+  disk_.conditions = {.min_delay = std::chrono::seconds(1), .max_delay = std::chrono::seconds(1)};
+  for (int i = 0; i < 5; ++i) EXPECT_TRUE(PutObject(kMiB, "a/0", CopyPurpose::kDelivery).ok());
   EXPECT_EQ(PutObject(kMiB, "a/0", CopyPurpose::kDelivery).code(), ErrorCode::kBackpressure);
   EXPECT_TRUE(PutObject(kMiB, "a/1", CopyPurpose::kDelivery).ok());
+}
+
+TEST_F(StoreTest, SpillsEarlyEnoughToKeepTheBurstsOfALaggingConsumer) {
+  for (int burst_index = 0; burst_index < 3; ++burst_index) {
+    // These copies are incomplete, so they cannot be spilled before the last one is admitted.
+    ObjectList objects;
+    for (const char* name : {"a/0", "a/1", "a/2"}) {
+      objects.push_back(MakeTestObject(++object_count_, kMiB, name));
+      const auto copy =
+          loop_.RunTask(store_->CreateCopy(objects.back(), CopyPurpose::kDelivery, loop_.GetTime()));
+      ASSERT_TRUE(copy.ok()) << copy.status().message();
+    }
+    RemoveObjects(objects);
+    for (const ObjectDescriptor& object : objects)
+      ASSERT_TRUE(PutObject(kMiB, object.name, CopyPurpose::kDelivery).ok());
+    loop_.RunFor(std::chrono::seconds(5));
+  }
 }
 
 }  // namespace
