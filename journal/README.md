@@ -101,6 +101,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [The replica on the consumer's node, or on an idle peer](replica-placement.md)
 - [Why the first burst took two transfers](first-burst.md)
 - [One hedge rule for puts](put-hedging.md)
+- [Where replicas go during a stall](stall-placement.md)
 - [Hand-off speed: the roofline, and the comparison with the baseline](handoff-speed.md)
 - [The rate of small puts](small-put-rate.md)
 - [Signals and limits that end every node at once](process-limits.md)

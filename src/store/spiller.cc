@@ -62,8 +62,7 @@ SpillDemand Spiller::GetDemand() const {
   if (GetExcessBytes(Watermark::kFullRate) > 0 || !loop_.HasPassed(overflow_end_time_)) {
     return {kUnlimitedRate, burst_end_time_};
   }
-  return {static_cast<double>(std::max(GetSpillDemandBytes(), kMinRate)),
-          burst_end_time_};
+  return {static_cast<double>(std::max(GetSpillDemandBytes(), kMinRate)), burst_end_time_};
 }
 
 void Spiller::StartSpills() {

@@ -138,8 +138,8 @@ TEST_F(StoreTest, SpillsEarlyEnoughToKeepTheBurstsOfALaggingConsumer) {
     ObjectList objects;
     for (const char* name : {"a/0", "a/1", "a/2"}) {
       objects.push_back(MakeTestObject(++object_count_, kMiB, name));
-      const auto copy =
-          loop_.RunTask(store_->CreateCopy(objects.back(), CopyPurpose::kDelivery, loop_.GetTime()));
+      const auto copy = loop_.RunTask(
+          store_->CreateCopy(objects.back(), CopyPurpose::kDelivery, loop_.GetTime()));
       ASSERT_TRUE(copy.ok()) << copy.status().message();
     }
     RemoveObjects(objects);
