@@ -18,7 +18,6 @@ from harness import TEST_DIRECTORY, Cluster
 from shaped_network import enter_empty_network, open_shaped_network
 
 PRODUCERS_PER_CONSUMER = 4
-LOAD = 0.8
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -27,6 +26,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--idle-nodes", type=int, default=2)
     parser.add_argument("--size", type=int, default=10_000_000, help="bytes per object")
     parser.add_argument("--period", type=float, default=1, help="seconds between bursts")
+    parser.add_argument("--load", type=float, default=0.8, help="of the consumers' links")
+    parser.add_argument(
+        "--model-size",
+        type=int,
+        default=0,
+        help="bytes that all producers read from the second burst on",
+    )
     parser.add_argument("--bursts", type=int, default=8)
     parser.add_argument(
         "--slowdowns",
@@ -41,7 +47,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
-    link_rate = int(PRODUCERS_PER_CONSUMER * arguments.size / arguments.period / LOAD)
+    link_rate = int(PRODUCERS_PER_CONSUMER * arguments.size / arguments.period / arguments.load)
     producer_count = PRODUCERS_PER_CONSUMER * arguments.consumers
     node_count = producer_count + arguments.consumers + arguments.idle_nodes
     delays: list[list[float]] = [[] for _ in range(arguments.bursts)]
@@ -52,7 +58,7 @@ def main() -> None:
             Path(directory),
             node_count,
             rack_count=node_count,
-            ram=str(16 * arguments.size + 32_000_000),
+            ram=str(16 * arguments.size + 2 * arguments.model_size + 32_000_000),
         )
         with (
             open_shaped_network(cluster, link_rate=link_rate) as network,
@@ -78,6 +84,8 @@ def main() -> None:
                     for rank, slowdown in enumerate(arguments.slowdowns)
                 )
             )
+            if arguments.model_size:
+                network.connect(cluster.nodes[0]).put("model/0", os.urandom(arguments.model_size))
             start_time = time.monotonic() + 1
             lock = threading.Lock()
 
@@ -86,6 +94,12 @@ def main() -> None:
                 for burst in range(arguments.bursts):
                     time.sleep(max(0, start_time + burst * arguments.period - time.monotonic()))
                     clients[producers[rank]].put(name, payload, step=burst)
+
+            def read_model(rank: int) -> float:
+                due_time = start_time + arguments.period
+                time.sleep(max(0, due_time - time.monotonic()))
+                clients[producers[rank]].get("model/0")
+                return time.monotonic() - due_time
 
             def consume(index: int) -> None:
                 for _ in range(PRODUCERS_PER_CONSUMER * arguments.bursts):
@@ -96,16 +110,24 @@ def main() -> None:
                     assert bytes(event.object.data) == payload
                     event.ack()
 
-            with concurrent.futures.ThreadPoolExecutor(node_count) as pool:
+            with concurrent.futures.ThreadPoolExecutor(2 * node_count) as pool:
+                model_readers = range(producer_count if arguments.model_size else 0)
+                model_times = pool.map(read_model, model_readers)
                 futures = [pool.submit(produce, rank) for rank in range(producer_count)]
                 futures += [pool.submit(consume, index) for index in range(arguments.consumers)]
                 for future in futures:
                     future.result()
+            if arguments.model_size:
+                spare_rate = link_rate * (1 - arguments.load / PRODUCERS_PER_CONSUMER)
+                model_limit = arguments.model_size / spare_rate
+                print(
+                    f"slowest read of the model {max(model_times):.2f} s, limit {model_limit:.2f} s"
+                )
             status = cluster.get_status(check=False)
 
-    required_bytes = producer_count * arguments.bursts * arguments.size
+    required_bytes = producer_count * (arguments.bursts * arguments.size + arguments.model_size)
     print(
-        f"limit {LOAD * arguments.period:.2f} s; last hand-offs:",
+        f"limit {arguments.load * arguments.period:.2f} s; last hand-offs:",
         *(f"{max(burst):.2f}" for burst in delays),
         end="; ",
     )

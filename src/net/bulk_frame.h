@@ -27,10 +27,14 @@ enum class BulkFrameType : uint16_t {
   kOpenDetour = 9,
 };
 
+// The bits of BulkHeader::read_flags.
+inline constexpr uint8_t kRequiresCompleteCopyFlag = 1;
+inline constexpr uint8_t kLimitedByReaderFlag = 2;  // See ChunkBatch::is_limited_by_reader.
+
 struct BulkHeader {
   BulkFrameType type{};
   TrafficClass traffic_class = TrafficClass::kForeground;
-  uint8_t requires_complete_copy = 0;
+  uint8_t read_flags = 0;
   uint32_t payload_size = 0;
   ObjectId object;
   uint32_t chunk_index = 0;

@@ -140,10 +140,11 @@ Task<Status> BulkServer::WaitForUplink(BulkSocket& connection, Read& read,
 }
 
 Task<Status> BulkServer::SendChunks(BulkSocket& connection, const BulkHeader& request, Read& read) {
+  const bool is_from_holder = (request.read_flags & kRequiresCompleteCopyFlag) != 0;
   std::shared_ptr<Copy>& copy = read.copy;
   if (!copy || copy->GetDescriptor().id != request.object)
     copy = resources_.copies.FindCopy(request.object);
-  if (copy == nullptr || (request.requires_complete_copy != 0 && !copy->GetChecksum())) {
+  if (copy == nullptr || (is_from_holder && !copy->GetChecksum())) {
     co_return co_await connection.SendStatus(MakeNoCopyError());
   }
   const uint64_t end_index = uint64_t{request.chunk_index} + request.chunk_count;
@@ -153,22 +154,20 @@ Task<Status> BulkServer::SendChunks(BulkSocket& connection, const BulkHeader& re
                   end_index - 1, count);
     co_return co_await connection.SendStatus(error);
   }
-  if (request.requires_complete_copy != 0 && request.traffic_class == TrafficClass::kForeground &&
-      !read.registration) {
+  if (is_from_holder && request.traffic_class == TrafficClass::kForeground && !read.registration) {
     read.registration = resources_.copies.RegisterRead(copy);
   }
   if (!read.sender) read.sender = ChunkSender::Create(options_.send_method, arena_descriptor_);
-  const bool is_from_holder = request.requires_complete_copy != 0;
   // One direct reader of an object must not hold up the pieces that all its other readers need.
-  const bool needs_grant = request.traffic_class != TrafficClass::kForeground ||
-                           !resources_.copies.IsKept(request.object);
+  const bool holds_share =
+      (request.read_flags & kLimitedByReaderFlag) == 0 && !resources_.copies.IsKept(request.object);
   const bool is_repair = request.traffic_class == TrafficClass::kBackground && is_from_holder;
   for (uint32_t index = request.chunk_index; index < end_index; ++index) {
-    const LinkScheduler::Request uplink_request =
-        MakeUplinkRequest(copy->GetDescriptor(), index, request.traffic_class, is_from_holder);
+    const LinkScheduler::Request uplink_request = MakeUplinkRequest(
+        copy->GetDescriptor(), index, request.traffic_class, is_from_holder, holds_share);
     // A chunk from disk occupies one of few buffers, so it is read only once it may be sent.
     const bool was_ready = copy->IsChunkReady(index);
-    if (was_ready && needs_grant) {
+    if (was_ready) {
       ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitForUplink(connection, read, uplink_request));
     } else {
       read.TakeFinishedGrant();
@@ -178,7 +177,7 @@ Task<Status> BulkServer::SendChunks(BulkSocket& connection, const BulkHeader& re
     ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitWithKeepalive(connection, future));
     Result<ChunkBuffer>& chunk = future.GetValue();
     if (!chunk.ok()) co_return co_await connection.SendStatus(chunk.status());
-    if (!was_ready && needs_grant)
+    if (!was_ready)
       ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitForUplink(connection, read, uplink_request));
     resources_.sent_bytes += uplink_request.byte_count;
     if (chunk->arena_offset) read.sent_memory = chunk->pin;

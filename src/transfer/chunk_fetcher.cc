@@ -8,12 +8,14 @@
 namespace rostrum {
 
 LinkScheduler::Request MakeUplinkRequest(const ObjectDescriptor& object, uint32_t index,
-                                         TrafficClass traffic_class, bool is_from_holder) {
+                                         TrafficClass traffic_class, bool is_from_holder,
+                                         bool holds_share) {
   const uint64_t length = object.GetChunkLength(index);
   // A read from a holder goes from the first chunk to the last. A broadcast's piece stands alone.
   return {.traffic_class = traffic_class,
           .byte_count = length,
-          .remaining_bytes = is_from_holder ? object.size - object.GetChunkOffset(index) : length};
+          .remaining_bytes = is_from_holder ? object.size - object.GetChunkOffset(index) : length,
+          .holds_share = holds_share};
 }
 
 ChunkFetcher::ChunkFetcher(Rpc& rpc, const Store& store, Duration silence_timeout,

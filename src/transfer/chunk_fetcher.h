@@ -32,7 +32,8 @@ struct TransferResources {
 
 // Returns the request with which a source waits for its uplink before it sends chunk `index`.
 LinkScheduler::Request MakeUplinkRequest(const ObjectDescriptor& object, uint32_t index,
-                                         TrafficClass traffic_class, bool is_from_holder);
+                                         TrafficClass traffic_class, bool is_from_holder,
+                                         bool holds_share);
 
 // The policy of every transfer: sources, failover, detours and scheduling. A subclass supplies the
 // ChunkTransport, and serves the other nodes' reads from `resources`.

@@ -38,6 +38,9 @@ struct ChunkBatch {
   std::vector<uint32_t> indexes;
   // The batch is one chunk that another connection may be writing, so it gets its own buffer.
   bool is_duplicate = false;
+  // The reader's link is full and mostly carries other transfers, so the source's has room to
+  // spare.
+  bool is_limited_by_reader = false;
 };
 
 struct VerifiedChunk {

@@ -223,6 +223,16 @@ FetchPath::Connection* FetchPath::FindConnectionWithRoom() {
   return best;
 }
 
+// A third of the source's link is what one connection gets beside a broadcast. If the transfers
+// suffer nevertheless, this node's link is no longer full, and they hold their shares again.
+bool FetchPath::IsLimitedByReader() const {
+  constexpr uint32_t kMinTransferCount = 3;
+  constexpr double kMinUtilization = 0.75;
+  const LinkScheduler::Load load = services_.downlink.GetLoad();
+  return IsForeground() && load.foreground_count >= kMinTransferCount * ChooseConnectionCount() &&
+         load.bytes_per_second >= kMinUtilization * load.peak_bytes_per_second;
+}
+
 // A path without a measurement is assumed to be fast, so that it gets one.
 double FetchPath::EstimateSeconds(uint64_t byte_count) const {
   const std::optional<double> rate = GetConnectionRate();
@@ -247,6 +257,7 @@ bool FetchPath::AcquireGrant(Connection& connection, uint64_t byte_count) {
 void FetchPath::StartBatch(Connection& connection, ChunkBatch batch) {
   if (!connection.transport) connection.transport = services_.transport.OpenConnection(target_);
   if (chunk_limit_) --*chunk_limit_;
+  batch.is_limited_by_reader = IsLimitedByReader();
   for (const uint32_t index : batch.indexes) {
     const uint64_t length = target_.copy->GetDescriptor().GetChunkLength(index);
     connection.requested_bytes += length;

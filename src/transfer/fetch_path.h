@@ -108,6 +108,7 @@ class FetchPath {
   size_t ChooseBatchSize() const;
   // Returns the connection with the least backlog, among those that may take a batch.
   Connection* FindConnectionWithRoom();
+  bool IsLimitedByReader() const;
   double EstimateSeconds(uint64_t byte_count) const;
   bool AcquireGrant(Connection& connection, uint64_t byte_count);
   void StartBatch(Connection& connection, ChunkBatch batch);

@@ -109,7 +109,8 @@ void LinkScheduler::CheckForStall() {
 
 LinkScheduler::Load LinkScheduler::GetLoad() const {
   const std::lock_guard lock(mutex_);
-  return {.connection_count = foreground_count_ + background_count_,
+  return {.connection_count = static_cast<uint32_t>(active_entries_.size()),
+          .foreground_count = foreground_count_,
           .bytes_per_second = link_rate_.GetRate(clock_.GetTime()).value_or(0),
           .peak_bytes_per_second = peak_bytes_per_second_,
           .total_bytes = total_bytes_};
@@ -148,7 +149,7 @@ void LinkScheduler::RecordProgress(Entry& entry, uint64_t byte_count) {
     link_weight_ = std::clamp(rate * ToSeconds(tunables_.observation_time) / kMinAveragedBytes,
                               kMinLinkWeight, 1.0);
   }
-  if (!IsForeground(entry.request)) return;
+  if (!IsForeground(entry.request) || !entry.request.holds_share) return;
   if (now >= last_foreground_time_ + kRecentDuration) recent_foreground_bytes_ = 0;
   last_foreground_time_ = now;
   recent_foreground_bytes_ += byte_count;
@@ -171,7 +172,7 @@ void LinkScheduler::RemoveEntry(std::list<Entry>::iterator entry) {
     return;
   }
   if (IsForeground(entry->request)) {
-    --foreground_count_;
+    if (entry->request.holds_share) --foreground_count_;
   } else {
     --background_count_;
     if (entry->moved_bytes > 0) AdjustBackgroundLimit(*entry, now);
@@ -235,7 +236,8 @@ void LinkScheduler::ActivateEntry(std::list<Entry>::iterator entry, TimePoint no
   active_entries_.splice(active_entries_.end(), waiting_entries_, entry);
   entry->start_time = now;
   if (IsForeground(entry->request)) {
-    if (foreground_count_++ == 0 && now >= last_foreground_time_ + kLinkStallTimeout) {
+    if (entry->request.holds_share && foreground_count_++ == 0 &&
+        now >= last_foreground_time_ + kLinkStallTimeout) {
       // The stall timeout counts from the start of the transfer.
       if (now >= last_foreground_time_ + kRecentDuration) recent_foreground_bytes_ = 0;
       last_foreground_time_ = now;

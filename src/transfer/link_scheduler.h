@@ -35,6 +35,7 @@ class LinkScheduler : public std::enable_shared_from_this<LinkScheduler> {
     // A foreground request waits only if this is set, and only for other reads.
     std::optional<NodeId> holder;
     bool is_continuation = false;  // The last connection of a read that has begun never waits.
+    bool holds_share = true;  // If false, the background does not yield to this foreground request.
   };
 
   // Waits for the link, and then uses it until it is destroyed.
@@ -56,6 +57,7 @@ class LinkScheduler : public std::enable_shared_from_this<LinkScheduler> {
 
   struct Load {
     uint32_t connection_count = 0;
+    uint32_t foreground_count = 0;     // Those of them that hold a share.
     double bytes_per_second = 0;       // Over the latest busy time.
     double peak_bytes_per_second = 0;  // The most that the link has lately been seen to carry.
     uint64_t total_bytes = 0;

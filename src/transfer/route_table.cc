@@ -13,6 +13,7 @@ constexpr double kMaxTrialBudgetBytes = 16 * kMiB;
 // In units of the observation time.
 constexpr int kMinProbeRemainingFactor = 3;
 constexpr int kLongTransferFactor = 10;
+constexpr int kMinEvidenceFactor = 15;
 constexpr int kSurveyIntervalFactor = 3;
 constexpr int kBackoffGrowthFactor = 3;
 constexpr double kMinBytesPerTrialByte = 32;
@@ -44,11 +45,11 @@ SourceHistory& RouteTable::GetHistory(NodeId source) {
 std::vector<SlowPath> RouteTable::ListSlowPaths() const {
   std::vector<SlowPath> paths;
   for (const auto& [source, history] : histories_) {
-    // One win may be due to a pause of the source, or to a lost packet.
-    if (history.slow_path && history.win_count > 1 &&
-        history.slow_path->detour_bytes_per_second >=
-            kMinReportedSpeedup * history.slow_path->direct_bytes_per_second &&
-        !loop_.HasPassed(history.last_win_time + tunables_.route_lifetime / 4)) {
+    // Wins within a short time may be due to a pause of the source, or to a lost packet.
+    if (history.slow_path && history.first_clear_win_time &&
+        history.last_clear_win_time >=
+            *history.first_clear_win_time + kMinEvidenceFactor * tunables_.observation_time &&
+        !loop_.HasPassed(history.last_clear_win_time + tunables_.route_lifetime / 4)) {
       paths.push_back(*history.slow_path);
     }
   }
@@ -176,7 +177,10 @@ void RouteTable::RecordWinningDetour(NodeId relay, const SlowPath& evidence) {
   history.slow_path->detour_bytes_per_second =
       std::max(best_rate, evidence.detour_bytes_per_second);
   history.last_win_time = loop_.GetTime();
-  ++history.win_count;
+  if (evidence.detour_bytes_per_second < kMinReportedSpeedup * evidence.direct_bytes_per_second)
+    return;
+  history.last_clear_win_time = loop_.GetTime();
+  if (!history.first_clear_win_time) history.first_clear_win_time = loop_.GetTime();
 }
 
 void RouteTable::ForgetDetour(const Route& route, double direct_bytes_per_second) {
@@ -184,7 +188,7 @@ void RouteTable::ForgetDetour(const Route& route, double direct_bytes_per_second
   std::erase(history.relays, route.relay);
   if (!history.relays.empty() || IsKnownSlowPath(route.source, direct_bytes_per_second)) return;
   history.slow_path.reset();
-  history.win_count = 0;
+  history.first_clear_win_time.reset();
 }
 
 bool RouteTable::HasRecentWin() const {

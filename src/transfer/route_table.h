@@ -27,7 +27,8 @@ struct SourceHistory {
   std::vector<NodeId> relays;         // Those whose detours won.
   std::optional<SlowPath> slow_path;  // The evidence of the wins. It outlasts the relays.
   TimePoint last_win_time;
-  uint32_t win_count = 0;
+  TimePoint last_clear_win_time;  // These two cover the wins that are worth reporting.
+  std::optional<TimePoint> first_clear_win_time;
   TrialBackoff backoff;
   TrialBackoff known_path_backoff;
   TimePoint expiry_time;

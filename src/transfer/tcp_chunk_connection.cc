@@ -39,11 +39,12 @@ class TcpReadState : public std::enable_shared_from_this<TcpReadState> {
                std::shared_ptr<PeerActivity> peer)
       : services_(services),
         route_(target.route),
-        first_request_{.type = BulkFrameType::kReadChunks,
-                       .traffic_class = target.traffic_class,
-                       .requires_complete_copy = target.requires_complete_copy,
-                       .object = target.source_offset.object,
-                       .chunk_index = target.source_offset.first_chunk_index},
+        first_request_{
+            .type = BulkFrameType::kReadChunks,
+            .traffic_class = target.traffic_class,
+            .read_flags = target.requires_complete_copy ? kRequiresCompleteCopyFlag : uint8_t{0},
+            .object = target.source_offset.object,
+            .chunk_index = target.source_offset.first_chunk_index},
         peer_(std::move(peer)),
         idle_socket_(services.pool.TakeConnection(route_)) {}
 
@@ -121,6 +122,7 @@ void TcpReadState::SendRequests(const FileDescriptor& socket, const ChunkBatch& 
         requests.back().chunk_index + requests.back().chunk_count != source_index)
       requests.emplace_back(first_request_).chunk_index = source_index;
     ++requests.back().chunk_count;
+    if (batch.is_limited_by_reader) requests.back().read_flags |= kLimitedByReaderFlag;
   }
   SendAtOnce(socket, std::as_bytes(std::span(requests)));
 }

@@ -57,7 +57,7 @@ class SimulatedTransfer::Connection : public ChunkConnection {
   Task<> ReadBatches();
   Task<Result<VerifiedChunk>> ReadChunks(const Request& request);
   Task<Result<VerifiedChunk>> ReadAtSource(uint32_t source_index);
-  Task<Status> WaitForUplink(uint32_t source_index);
+  Task<Status> WaitForUplink(uint32_t source_index, bool holds_share);
   Task<Status> Transmit(uint64_t size);
   template <typename T>
   Task<> WaitWithKeepalive(const Future<T>& future);
@@ -100,7 +100,8 @@ Task<Result<VerifiedChunk>> SimulatedTransfer::Connection::ReadChunks(const Requ
     const uint32_t source_index = target_.source_offset.first_chunk_index + index;
     Result<VerifiedChunk> chunk = co_await ReadAtSource(source_index);
     ROSTRUM_CO_RETURN_IF_ERROR(chunk);
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitForUplink(source_index));
+    ROSTRUM_CO_RETURN_IF_ERROR(
+        co_await WaitForUplink(source_index, !request.batch.is_limited_by_reader));
     progress_.is_source_waiting = false;
     // As over TCP, a chunk that is not a duplicate excludes other writers while it arrives.
     std::optional<ChunkWriter::Lock> lock;
@@ -142,7 +143,7 @@ Task<Result<VerifiedChunk>> SimulatedTransfer::Connection::ReadAtSource(uint32_t
   co_return std::move(sent.GetValue());
 }
 
-Task<Status> SimulatedTransfer::Connection::WaitForUplink(uint32_t source_index) {
+Task<Status> SimulatedTransfer::Connection::WaitForUplink(uint32_t source_index, bool holds_share) {
   const Future<bool> is_active(loop_);
   for (bool has_requested = false; !has_requested || !uplink_grant_->IsActive();) {
     const Result<SimulatedTransfer*> source = co_await WaitForSource();
@@ -153,7 +154,7 @@ Task<Status> SimulatedTransfer::Connection::WaitForUplink(uint32_t source_index)
     } else {
       uplink_grant_ =
           uplink.RequestGrant(MakeUplinkRequest(source_object_, source_index, target_.traffic_class,
-                                                target_.requires_complete_copy),
+                                                target_.requires_complete_copy, holds_share),
                               [is_active] { is_active.SetValue(true); });
     }
     if (!uplink_grant_->IsActive()) co_await WaitWithKeepalive(is_active);

@@ -11,12 +11,12 @@ OBJECT_BYTES = 10_000_000
 def test_read_from_holders_behind_a_bad_path_takes_a_detour(
     create_cluster, shape_network, path_rate
 ):
-    cluster = create_cluster(8, rack_count=8, ram="128MB")
+    cluster = create_cluster(8, rack_count=8, ram="200MB")
     network = shape_network(cluster, link_rate="50MB")
     cluster.start()
     writer = network.connect(cluster.nodes[0])
     writer.create_stream("snapshot", tolerated_failures=0)
-    payloads = [os.urandom(OBJECT_BYTES) for _ in range(4)]
+    payloads = [os.urandom(OBJECT_BYTES) for _ in range(12)]
     infos = [writer.put(f"snapshot/{index}", data) for index, data in enumerate(payloads)]
     assert all(cluster.get_holders(info) == cluster.nodes[:1] for info in infos)
 
@@ -27,6 +27,6 @@ def test_read_from_holders_behind_a_bad_path_takes_a_detour(
         assert bytes(reader.get(f"snapshot/{index}").data) == data
 
     status = cluster.get_status(node="n1")
-    assert sum(node["relayed_bytes"] for node in status["nodes"]) > 2 * OBJECT_BYTES
+    assert sum(node["relayed_bytes"] for node in status["nodes"]) > len(payloads) * OBJECT_BYTES / 2
     expected_text = 'the path from node "n0" to node "n7" is slow or cut'
     assert any(expected_text in problem for problem in status["problems"]), status["problems"]

@@ -251,6 +251,21 @@ TEST_P(ChunkFetcherTest, BackgroundTakesWhatTheForegroundLeavesAndYieldsOnAFullL
   }
 }
 
+TEST_P(ChunkFetcherTest, APutThatQueuesAtItsConsumerHoldsNoShareOfItsSource) {
+  // Each background reader is as slow as the put, so their rates do not show that there is room.
+  const FetchOptions background{.traffic_class = TrafficClass::kBackground, .holders = {NodeId{1}}};
+  const ObjectDescriptor model = StoreObject({1});
+  const std::vector<uint32_t> readers = {5, 6, 7};
+  std::vector<Future<Outcome>> outcomes;
+  outcomes.reserve(readers.size());
+  for (const uint32_t reader : readers) {
+    nodes_[reader].transfer.SetLinkRate(kFullRate / 4);
+    outcomes.push_back(StartFetch(reader, model, background));
+  }
+  EXPECT_LT(RunBurst(burst_), 0.85);
+  for (const Future<Outcome>& outcome : outcomes) EXPECT_LT(WaitForSuccess(outcome), 1.5 * 0.8);
+}
+
 class RandomChunkFetcherTest : public ChunkFetcherTest {
  protected:
   RandomChunkFetcherTest() { plane_.tunables = DrawTransferTunables(loop_); }
