@@ -92,6 +92,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 
 - [Moving chunks between nodes](bulk-transfer.md)
 - [Send method, streams, chunks, burst order and pages](send-path.md)
+- [Chunks choose their path: holders, detours and link scheduling](chunk-paths.md)
 - [Hand-offs beside a broadcast](background-traffic.md)
 - [Serving hundreds of simultaneous readers](fan-in.md)
 - [CPU time per delivered byte](cpu-per-byte.md)

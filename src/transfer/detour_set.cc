@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "transfer/link_survey.h"
+
 namespace rostrum {
 namespace {
 
@@ -15,7 +17,7 @@ DetourSet::~DetourSet() {
   for (Detour& detour : detours_) {
     const std::optional<double> speedup = GetSpeedup(detour);
     if (detour.stage == Stage::kDropped || !speedup) continue;
-    if (*speedup < GetRequiredSpeedup(detour)) {
+    if (*speedup < GetRequiredSpeedup(detour) || IsProbeOfAFullLink(detour)) {
       DropDetour(detour);
     } else if (detour.path.completed_chunk_count() > 0) {
       RememberDetour(detour);
@@ -39,7 +41,10 @@ void DetourSet::TryDetours(Duration remaining_time) {
   const uint64_t max_count = services_.tunables.max_detour_count;
   if (IsSearching() || is_trial_running || detours_.size() >= max_count) return;
   std::vector<ReadTarget> targets;
-  bool is_silent = detours_.empty();
+  // On a full link, a connection is silent whenever it loses a packet of its handshake.
+  const LinkScheduler::Load load = services_.downlink.GetLoad();
+  bool is_silent = detours_.empty() && (load.bytes_per_second == 0 ||
+                   load.bytes_per_second < kMaxHeadroomUtilization * load.peak_bytes_per_second);
   for (const FetchPath& path : direct_paths_) {
     if (!path.IsLimitedBySource()) targets.push_back(path.target());
     is_silent &= !path.HasAnswered() && path.busy_time() >= services_.silence_timeout / 2;
@@ -117,6 +122,12 @@ double DetourSet::GetRequiredSpeedup(const Detour& detour) const {
   return 1 + (speedup - 1) / (is_still_slow ? 8 : 2);
 }
 
+// TCP divides a full link unevenly, so a detour can be faster at the expense of other transfers.
+bool DetourSet::IsProbeOfAFullLink(const Detour& detour) const {
+  return detour.stage != Stage::kProven && detour.reason == TrialReason::kProbe &&
+         services_.downlink.GetLoad().peak_bytes_per_second < kMinTotalRateGain * detour.previous_link_bytes_per_second;
+}
+
 double DetourSet::GetTotalRate() const {
   double rate = 0;
   for (const FetchPath& path : direct_paths_) rate += path.GetRate();
@@ -152,6 +163,7 @@ Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial
     detour.reason = trial.reason;
     detour.trial_registration = registration;
     detour.previous_bytes_per_second = previous_rate;
+    detour.previous_link_bytes_per_second = services_.downlink.GetLoad().peak_bytes_per_second;
     detour.path.LimitChunkCount(kTrialChunkCount);
   }
   listener_.MakeWakeCallback()();
@@ -170,7 +182,7 @@ void DetourSet::ReviewDetour(Detour& detour) {
     if (detour.stage == Stage::kProven || path.completed_chunk_count() == 0) return;
     path.LimitChunkCount(std::nullopt);
     detour.stage = Stage::kProven;
-    return RememberDetour(detour);
+    return;
   }
   if (!speedup) return;
   if (detour.stage == Stage::kTrial) {
@@ -190,7 +202,7 @@ void DetourSet::ReviewDetour(Detour& detour) {
   if (path.busy_time() < std::max(detour.probation_end_time, tunables.observation_time)) return;
   if (*speedup < GetRequiredSpeedup(detour)) return DropDetour(detour);
   if (detour.stage == Stage::kProven) return;
-  if (GetTotalRate() < kMinTotalRateGain * detour.previous_bytes_per_second)
+  if (GetTotalRate() < kMinTotalRateGain * detour.previous_bytes_per_second || IsProbeOfAFullLink(detour))
     return DropDetour(detour);
   detour.stage = Stage::kProven;
   RememberDetour(detour);

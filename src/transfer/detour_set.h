@@ -51,12 +51,14 @@ class DetourSet {
     TrialReason reason = TrialReason::kSilence;
     std::shared_ptr<void> trial_registration;
     double previous_bytes_per_second = 0;  // Of the fetch, before the trial.
+    double previous_link_bytes_per_second = 0;  // The peak.
     Duration probation_end_time{};         // In the path's busy time.
   };
 
   const FetchPath* FindDirectPath(NodeId source) const;
   double GetDirectRate(NodeId source) const;  // Of one connection.
   double GetRequiredSpeedup(const Detour& detour) const;
+  bool IsProbeOfAFullLink(const Detour& detour) const;
   double GetTotalRate() const;
   // Returns the detour's rate over that of a direct connection, once both are known.
   std::optional<double> GetSpeedup(const Detour& detour) const;

@@ -9,6 +9,7 @@ namespace {
 
 // A further connection costs two thread wakeups, which fewer bytes than this do not amortize.
 constexpr uint64_t kMinBytesPerConnection = 2 * kMiB;
+constexpr double kMinBatchSeconds = 0.002;
 constexpr uint64_t kFirstBatchBytes = 512 * kKiB;
 // A duplicate is requested if it is expected in this share of the time.
 constexpr double kMaxDuplicateTimeShare = 0.5;
@@ -198,9 +199,11 @@ size_t FetchPath::ChooseBatchSize() const {
                tunables.max_batch_bytes);
   // The batches shrink towards the end, so that all connections finish together.
   const size_t connection_count = ChooseConnectionCount();
+  // A batch that takes less time than this is not worth its wakeups.
+  const size_t min_count = std::min(static_cast<uint64_t>(rate.value_or(0) * kMinBatchSeconds), kMaxChunkBytes) / GetChunkSize();
   const size_t share_count = DivideRoundingUp(queue_.GetUnrequestedCount(),
                                               connection_count == 1 ? 1 : 2 * connection_count);
-  return std::max<size_t>(1, std::min(byte_count / GetChunkSize(), share_count));
+  return std::max<size_t>(1, std::min(byte_count / GetChunkSize(), std::max(share_count, min_count)));
 }
 
 FetchPath::Connection* FetchPath::FindConnectionWithRoom() {

@@ -109,7 +109,7 @@ Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count
   // Without evidence from any node, a probe must be cheap for the time that it may save.
   const bool is_worth_trying =
       survey.HasReaderHeadroom() || (HasRecentWin() && !trial.has_detour) ||
-      trial.remaining_time >= kLongTransferFactor * tunables_.observation_time ||
+      (trial.remaining_time >= kLongTransferFactor * tunables_.observation_time && !survey.IsReaderRateConfirmed()) ||
       trial_budget_bytes_ >= kInitialTrialBudgetBytes + static_cast<double>(2 * trial.byte_count);
   if (!is_silent && (!is_worth_trying || survey.ExplainsRate(trial.connection_bytes_per_second,
                                                              trial.connection_count))) {

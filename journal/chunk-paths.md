@@ -1,0 +1,74 @@
+# Chunks choose their path
+
+**Problem.** At full size, the slowest tenth of the hand-offs kept its one slow path in every burst and fell behind without bound.
+`benchmarks/fixed_pairs.py --slowdowns 20 5` shows the same on one machine: release 0.3 takes 4.5, 7.6, 10.7, 13.7, 16.7 and 19.8 s
+for bursts whose limit is 0.8 s. Failover, slots and priorities also lived inside the TCP class, so the simulator ran none of them.
+
+Figures are from a shared 32-core AMD EPYC VM at load averages from 20 to 150. `docs/transfers.md` has the rules, and
+`docs/performance.md` the final figures. Commit 66f9ddb is the last release with `TrafficGate`, `FetchSlots`, `SendSlots`,
+`OverdueSlots`, `ReceiveWindow` and `SerialSendOrder`.
+
+## Where the policy runs
+
+All policy is on the data plane's loop, and a transfer thread only receives batches. The alternative, threads that take chunks
+from a shared queue, needs locks around every rule. The price is a wakeup of the loop per batch. The loop writes each request to the
+socket itself, so a busy connection needs no second wakeup.
+
+| Loopback, new over old, alternating runs | Hand-off p50 | CPU per byte |
+| --- | --- | --- |
+| 300 MB, load average 20 (16 to 19 ms) | 1.13, 1.05, 0.95 | 0.93, 1.01, 1.10 |
+| 300 MB, load average 100 | 1.17, 1.08, 1.00 | 1.00, 1.18, 0.97 |
+| 30 MB, median of 8 pairs | 1.08 | 1.10 |
+| 3 MB | 0.94, 0.96, 1.03 | 0.98, 0.91, 1.10 |
+
+The new side includes the other changes since 0.3. The 30 MB row has about 40 batches per object, most of them in the shrinking
+tail, so a batch now lasts at least 2 ms, up to 1 MiB. @TAIL@
+
+## When a detour stays
+
+A detour is compared with the direct connections *at the same time*. A comparison of the total before and after was rejected
+as the only test: other transfers start and end meanwhile, and a third connection on a full link gains at their expense.
+
+## When to try one
+
+Each row is the bytes sent per required byte in the simulator, with 4 MiB objects and no slow path (`PutHedgingTest`).
+
+| Rule, each added to the previous | 12 consumers, one producer | Every link full | A producer's link 16 times slower |
+| --- | --- | --- | --- |
+| The reader's link is below 60% of its own peak; otherwise a probe with backoff | 1.37 | 1.20 | 1.23 |
+| Ask the source and eight peers for their rates | 1.36 | 1.33 | 1.42 |
+| Measure only at receivers, and over at least a chunk | under 1.03 | under 1.05 | 1.14 |
+
+The second row was a wrong guess that better evidence would be enough. The evidence was noise. At 0.1 to 1 MB/s per connection, 100 ms hold
+at most one 64 KiB packet, so a rate fell twentyfold between two packets, and detours won by chance. A sender's rate was
+worse: its 24 connections finish their chunks together. A source now reports only its connection count, which the reader multiplies
+by its own rate. Waiting 200 ms for the first *byte* had also been taken for a cut path; now any frame is an answer.
+Half of the last column's 0.14 is the put's own trial.
+
+One backoff for all failures then broke a reader whose every path is slow. With 16 detours on its link, each was barely faster than
+a direct connection, so they were dropped, and the backoff held the next bursts at 4 s. A path that is as slow as when a detour
+last won now keeps its detours at a lower threshold, and has its own backoff.
+
+## Background traffic
+
+The old gate gave the background a tenth of the foreground's bytes, whatever the link had to spare. A 25 MB model for 24 producers whose
+links are 22% busy has a limit of 2.59 s.
+
+| | Slowest read |
+| --- | --- |
+| Release 0.3 | 10.8 s |
+| The background grows while its connections are 1.5 times as fast as the foreground's | 6.8, 6.6 s |
+| And a reader tells the source when its own link limits a transfer | 3.2, 3.0 s; 4.4 s at a load average of 128 |
+
+The first rule fails here because each reader of a broadcast divides its link among five sources, so its connections are no faster
+than the put. Hand-offs beside a broadcast on full links did not change: a p99 of 1.29 times that alone, against 1.40
+(`bench fan-in --readers 16 --size 100MB --campaign-pairs 4 --period 1.2s`, one run each, before the second rule).
+
+Not built: a share of an estimated link rate, which a node that has only been 22% busy cannot know; and serving one put at a time
+at the receiver, which looks like a stall to the others. `SendWindow` stays for repair, because it bounds the queue within a chunk.
+
+## What remains
+
+- A put over a cut path never reaches its consumer, because only chunks take detours. Its hand-off takes two transfers, up to 2.8 s.
+- A path whose limit is per connection gets more connections only as its rate grows. No trial of more direct connections was built.
+- None of this has run on separate machines.
