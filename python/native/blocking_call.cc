@@ -24,6 +24,17 @@ bool GilRelease::CheckSignals() {
   return has_exception_;
 }
 
+void GilRelease::RunWithGil(const std::function<void()>& function) {
+  if (has_exception_) return;
+  AcquireGil();
+  try {
+    function();
+  } catch (const abi::__forced_unwind&) {
+    while (true) pause();  // As in AcquireGil. Other threads may still use the callers' frames.
+  }
+  thread_state_ = PyEval_SaveThread();
+}
+
 void GilRelease::AcquireGil() {
   try {
     PyEval_RestoreThread(thread_state_);

@@ -3,6 +3,7 @@
 
 #include <nanobind/nanobind.h>
 
+#include <functional>
 #include <optional>
 #include <type_traits>
 #include <utility>
@@ -27,6 +28,9 @@ class GilRelease {
 
   // Runs the pending Python signal handlers. Returns true once one has raised an exception.
   bool CheckSignals();
+
+  // Calls `function`, which must not throw, unless a signal handler has raised an exception.
+  void RunWithGil(const std::function<void()>& function);
 
  private:
   void AcquireGil();

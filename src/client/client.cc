@@ -233,12 +233,21 @@ Result<Object> Client::Get(std::string_view name, const GetOptions& options,
 Result<std::vector<Result<Object>>> Client::GetMany(std::span<const VersionKey> keys,
                                                     const GetManyOptions& options,
                                                     const CallOptions& call) {
-  client::CallContext context(call);
+  return client::GetAndConsumeMany(*this, keys, options, {}, call);
+}
+
+Result<std::vector<Result<Object>>> client::GetAndConsumeMany(Client& client,
+                                                              std::span<const VersionKey> keys,
+                                                              const GetManyOptions& options,
+                                                              const ResultConsumer& consume,
+                                                              const CallOptions& call) {
+  CallContext context(call);
   for (const VersionKey& key : keys) {
     ROSTRUM_RETURN_IF_ERROR(ValidateName(key.name));
     ROSTRUM_RETURN_IF_ERROR(ValidateSelector(key.selector));
   }
-  return client::GetObjects(*impl_->GetSession(), keys, options, context);
+  return GetObjects(*NameStateAccess::GetImpl(client).GetSession(), keys, options, context,
+                    consume);
 }
 
 Result<VersionInfo> Client::Stat(std::string_view name, const VersionSelector& selector,
