@@ -6,10 +6,12 @@
 
 #include <algorithm>
 #include <array>
+#include <exception>
 #include <map>
 #include <stdexcept>
 
 #include "buffers.h"
+#include "client/get/batch_get.h"
 #include "client/memory/array_owners.h"
 #include "conversions.h"
 
@@ -154,6 +156,10 @@ VersionKey ToVersionKey(nb::handle key) {
           {.version = ToOptionalNumber<Version>("a version in keys", version)}};
 }
 
+bool IsRostrumError(const nb::python_error& error) {
+  return error.matches(nb::module_::import_("rostrum.errors").attr("Error"));
+}
+
 nb::list GetMany(Handle<Client>& client, nb::handle keys, bool copy, bool return_errors,
                  nb::handle epoch, bool extends_timeout, nb::handle timeout) {
   if (nb::isinstance<nb::str>(keys) || !nb::isinstance<nb::iterable>(keys)) {
@@ -162,19 +168,45 @@ nb::list GetMany(Handle<Client>& client, nb::handle keys, bool copy, bool return
   std::vector<VersionKey> version_keys;
   for (const nb::handle key : keys) version_keys.push_back(ToVersionKey(key));
   const GetManyOptions options{copy, ToOptionalNumber<uint64_t>("epoch", epoch), extends_timeout};
-  const std::vector<Result<Object>> results = RunBlocking(
-      ToTimeout(timeout),
-      [&](const CallOptions& call) { return client->GetMany(version_keys, options, call); });
-
+  const Duration call_timeout = ToTimeout(timeout);
   BatchExporter exporter;
+  std::vector<nb::object> early_objects(version_keys.size());
+  std::exception_ptr interruption;
+  // The loop below repeats an export that fails with an ordinary error, and so raises that in
+  // order.
+  const auto export_early = [&](std::span<const size_t> indexes,
+                                std::span<const Result<Object>> results) {
+    try {
+      for (const size_t index : indexes) {
+        if (results[index].ok()) early_objects[index] = exporter.ExportVersion(*results[index]);
+      }
+    } catch (const nb::python_error& error) {
+      if (!IsRostrumError(error)) interruption = std::current_exception();
+    } catch (const std::exception&) {
+      interruption = std::current_exception();
+    }
+  };
+  const auto results = [&] {
+    GilRelease release;
+    return client::GetAndConsumeMany(
+        *client, version_keys, options,
+        [&](auto indexes, auto all_results) {
+          if (!interruption) release.RunWithGil([&] { export_early(indexes, all_results); });
+        },
+        {call_timeout, [&] { return interruption || release.CheckSignals(); }});
+  }();
+  if (interruption) std::rethrow_exception(interruption);
+  RaiseIfFailed(results.status());
+
   nb::list objects;
-  for (const Result<Object>& result : results) {
+  for (size_t index = 0; index < results->size(); ++index) {
+    const Result<Object>& result = (*results)[index];
     try {
       if (!result.ok()) RaiseError(result.status());
-      objects.append(exporter.ExportVersion(*result));
+      objects.append(early_objects[index].is_valid() ? early_objects[index]
+                                                     : exporter.ExportVersion(*result));
     } catch (const nb::python_error& error) {
-      if (!return_errors) throw;
-      if (!error.matches(nb::module_::import_("rostrum.errors").attr("Error"))) throw;
+      if (!return_errors || !IsRostrumError(error)) throw;
       objects.append(error.value());
     }
   }

@@ -2,6 +2,7 @@
 
 import os
 import random
+import signal
 import threading
 
 import numpy as np
@@ -70,6 +71,18 @@ def test_errors_take_the_position_of_their_key(shared_cluster, stream):
     for invalid_keys in [stream, None, [1], [(stream, 0)], [(stream, 1, 2)], ["a*"], [(1, 1)]]:
         with pytest.raises(rostrum.InvalidArgumentError):
             client.get_many(invalid_keys, return_errors=True)
+
+
+def test_signal_interrupts_a_large_batch(shared_cluster, stream):
+    client = shared_cluster.connect()
+    payloads = put_samples(client, stream, [100] * 3000, attrs={"a": 1})
+    for delay in [0.001, 0.005, 0.02, 0.06]:
+        interrupt = threading.Timer(delay, os.kill, [os.getpid(), signal.SIGINT])
+        with pytest.raises(KeyboardInterrupt):
+            interrupt.start()
+            while True:
+                client.get_many(list(payloads) * 5, return_errors=True)
+    check_samples(client, payloads)
 
 
 def test_epoch_hides_a_recreated_stream(shared_cluster, stream):

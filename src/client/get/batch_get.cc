@@ -1,6 +1,7 @@
 #include "client/get/batch_get.h"
 
 #include <algorithm>
+#include <condition_variable>
 #include <memory>
 #include <mutex>
 #include <numeric>
@@ -29,26 +30,85 @@ class BatchGet {
         costs_(keys.size()),
         object_ids_(keys.size()) {}
 
-  Result<std::vector<Result<Object>>> Run(CallContext& call) {
-    const Duration timeout = call.GetRemainingTime();
+  Result<std::vector<Result<Object>>> Run(CallContext& call, const ResultConsumer& consume) {
+    timeout_ = call.GetRemainingTime();
     std::vector<size_t> pending_indexes(keys_.size());
     std::iota(pending_indexes.begin(), pending_indexes.end(), 0);
     while (!pending_indexes.empty()) {
       const std::vector<std::span<const size_t>> batches = PlanBatches(pending_indexes);
-      ROSTRUM_RETURN_IF_ERROR(session_.workers->ForEachIndex(
-          batches.size(), std::min<size_t>(batches.size(), kMaxConcurrentBatchCount), call,
-          [&](uint32_t index, CallContext& batch_call) {
-            if (!extends_timeout_) return GetBatch(batches[index], batch_call);
-            CallContext extended_call = batch_call.WithDeadline(AddTimeout(Clock::now(), timeout));
-            extended_call.ExemptTransfers();
-            return GetBatch(batches[index], extended_call);
-          }));
+      ROSTRUM_RETURN_IF_ERROR(RunRound(batches, consume, call));
       std::erase_if(pending_indexes, [this](size_t index) { return !IsPending(index); });
     }
     return std::move(results_);
   }
 
  private:
+  struct Round {
+    std::span<const std::span<const size_t>> batches;
+    std::mutex mutex;
+    std::condition_variable batch_finished;
+    size_t started_count = 0;
+    size_t running_count = 0;
+    std::vector<size_t> finished_indexes;  // Of the results that have not been consumed.
+  };
+
+  Status RunRound(std::span<const std::span<const size_t>> batches, const ResultConsumer& consume,
+                  CallContext& call) {
+    Round round{batches};
+    const bool overlaps = consume && batches.size() > 1;
+    const uint32_t thread_count =
+        std::min<size_t>(batches.size(), kMaxConcurrentBatchCount) + (overlaps ? 1 : 0);
+    const auto run_thread = [&](uint32_t /*index*/, CallContext& thread_call) {
+      const bool consumes = overlaps && &thread_call == &call;
+      return consumes ? ConsumeBatches(round, consume, call) : GetBatches(round, thread_call);
+    };
+    return session_.workers->ForEachIndex(thread_count, thread_count, call, run_thread);
+  }
+
+  Status GetBatches(Round& round, CallContext& call) {
+    std::unique_lock lock(round.mutex);
+    while (round.started_count < round.batches.size()) {
+      const std::span<const size_t> indexes = round.batches[round.started_count++];
+      ++round.running_count;
+      lock.unlock();
+      Status status = call.CheckInterruption();
+      if (status.ok() && extends_timeout_) {
+        CallContext extended_call = call.WithDeadline(AddTimeout(Clock::now(), timeout_));
+        extended_call.ExemptTransfers();
+        status = GetBatch(indexes, extended_call);
+      } else if (status.ok()) {
+        status = GetBatch(indexes, call);
+      }
+      lock.lock();
+      --round.running_count;
+      round.batch_finished.notify_one();
+      ROSTRUM_RETURN_IF_ERROR(status);
+      std::ranges::copy_if(indexes, std::back_inserter(round.finished_indexes),
+                           [this](size_t index) { return !IsPending(index); });
+    }
+    return {};
+  }
+
+  Status ConsumeBatches(Round& round, const ResultConsumer& consume, CallContext& call) {
+    constexpr Duration kHelperStartTime = std::chrono::milliseconds(2);
+    std::unique_lock lock(round.mutex);
+    while (true) {
+      const auto has_results = [&] { return !round.finished_indexes.empty(); };
+      const bool is_idle = round.running_count == 0 && !has_results();
+      if (is_idle && round.started_count == round.batches.size()) return {};
+      if (!has_results()) {
+        round.batch_finished.wait_for(lock, is_idle ? kHelperStartTime : kCheckInterval);
+      }
+      const std::vector<size_t> indexes = std::exchange(round.finished_indexes, {});
+      const bool lacks_helpers = indexes.empty() && round.running_count == 0;
+      lock.unlock();
+      ROSTRUM_RETURN_IF_ERROR(call.CheckInterruption());
+      if (lacks_helpers) return GetBatches(round, call);
+      if (!indexes.empty()) consume(indexes, results_);
+      lock.lock();
+    }
+  }
+
   bool IsPending(size_t index) const {
     return !results_[index].ok() && results_[index].status().ok();
   }
@@ -209,6 +269,7 @@ class BatchGet {
   const std::span<const VersionKey> keys_;
   const GetOptions options_;
   const bool extends_timeout_;
+  Duration timeout_{};
   // Each element belongs to the thread that handles its key. Neither a value nor an error: pending.
   std::vector<Result<Object>> results_;
   std::vector<uint64_t> costs_;  // 0 until the node has reported it.
@@ -219,8 +280,9 @@ class BatchGet {
 }  // namespace
 
 Result<std::vector<Result<Object>>> GetObjects(Session& session, std::span<const VersionKey> keys,
-                                               const GetManyOptions& options, CallContext& call) {
-  return BatchGet(session, keys, options).Run(call);
+                                               const GetManyOptions& options, CallContext& call,
+                                               const ResultConsumer& consume) {
+  return BatchGet(session, keys, options).Run(call, consume);
 }
 
 }  // namespace rostrum::client

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -8,8 +9,20 @@
 
 namespace rostrum::client {
 
-// Implements Client::GetMany for valid keys.
+using ResultConsumer = std::function<void(std::span<const size_t> indexes,
+                                          std::span<const Result<Object>> all_results)>;
+
+// Implements Client::GetMany for valid keys. If `consume` is set, the calling thread passes it the
+// indexes of some keys whose results are final, while other threads read the rest.
 Result<std::vector<Result<Object>>> GetObjects(Session& session, std::span<const VersionKey> keys,
-                                               const GetManyOptions& options, CallContext& call);
+                                               const GetManyOptions& options, CallContext& call,
+                                               const ResultConsumer& consume = {});
+
+// Client::GetMany for a language binding, whose conversion of the results takes as long as reading.
+Result<std::vector<Result<Object>>> GetAndConsumeMany(Client& client,
+                                                      std::span<const VersionKey> keys,
+                                                      const GetManyOptions& options,
+                                                      const ResultConsumer& consume,
+                                                      const CallOptions& call);
 
 }  // namespace rostrum::client
