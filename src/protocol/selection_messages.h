@@ -25,20 +25,26 @@ struct SelectionRead {
   ByteSelection selection;
   uint64_t begin = 0;
   uint64_t end = 0;
-  std::vector<NodeId> holders;    // In order of preference.
+  std::vector<NodeId> holders;  // In order of preference.
+  // The bytes are whole chunks, which the client downloads as they are. The holder only vouches for
+  // their checksums.
+  bool is_chunk_range = false;
   bool prefers_download = false;  // The result may have a `download` instead of its `data`.
 
   uint64_t GetSize() const { return end - begin; }
+  uint64_t GetGatheredSize() const { return is_chunk_range ? 0 : GetSize(); }
   uint64_t GetSpan() const {
     return selection.GetObjectOffset(end - 1) + 1 - selection.GetObjectOffset(begin);
   }
 };
 
 struct SelectedBytes {
-  // The client can read the bytes once on the node's bulk plane, as the one chunk of `object`.
+  // The client reads the bytes on the node's bulk plane: for a chunk range from the read's object,
+  // and otherwise, once, as the one chunk of another.
   struct Download {
     NodeId node{};
     ObjectId object;
+    uint32_t chunk_size = kMaxChunkBytes;
   };
 
   Status status;

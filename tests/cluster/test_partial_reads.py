@@ -166,7 +166,8 @@ def test_large_selection_survives_a_holder(start_cluster, fault):
     clients = [reader.connect(), reader.connect(shared_memory=False)]
     for has_failed in [False, True]:
         for client in clients:
-            assert_same_bytes(client.get("field", selection=np.s_[:, ::2]).data, field[:, ::2])
+            for selection in [np.s_[:0:-1], np.s_[1:], np.s_[:, ::2]]:
+                assert_same_bytes(client.get("field", selection=selection).data, field[selection])
         if not has_failed:
             getattr(holders[0], fault)()
 
@@ -191,24 +192,28 @@ def damage_arena(node, pattern):
         arena[offset] ^= 0xFF
 
 
-def test_holder_with_damaged_ram_supplies_no_wrong_bytes(start_cluster):
+@pytest.mark.parametrize("length", [32, 4_000_000], ids=["gathered", "whole_chunks"])
+def test_holder_with_damaged_ram_supplies_no_wrong_bytes(start_cluster, length):
     cluster = start_cluster(3)
-    data = os.urandom(3_000_000)
+    data = os.urandom(5_000_000)
     client = cluster.connect("n0")
     holders = cluster.get_holders(client.put("file", data))
     assert cluster.nodes[0] in holders
-    damage_arena(cluster.nodes[0], data[2_000_000:][:32])
-    assert client.get("file", offset=2_000_000, length=32).data == data[2_000_000:][:32]
+    damage_arena(cluster.nodes[0], data[2_500_000:][:32])
+    offset = 2_500_000 - length // 2
+    is_intact = client.get("file", offset=offset, length=length).data == data[offset:][:length]
+    assert is_intact
 
 
 def test_selection_crosses_cut_links_to_all_holders(create_cluster, shape_network):
     cluster = create_cluster(5, ram="128MB")
     network = shape_network(cluster)
     cluster.start()
-    field = np.random.rand(200, 1000)
+    field = np.random.rand(500, 1000)
     holders = cluster.get_holders(network.connect(cluster.nodes[0]).put("field", field))
     reader = next(node for node in cluster.nodes if node not in holders)
     with network.enter_host(reader):
         client = reader.connect()
         network.block_traffic([reader], holders)
-        assert_same_bytes(client.get("field", selection=np.s_[::2]).data, field[::2])
+        for selection in [np.s_[::4], np.s_[1:]]:
+            assert_same_bytes(client.get("field", selection=selection).data, field[selection])

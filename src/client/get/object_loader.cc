@@ -169,8 +169,8 @@ Result<Object> GetObject(Session& session, std::string_view name, const GetOptio
       continue;
     }
     ROSTRUM_RETURN_IF_ERROR(reply);
-    // A short byte range takes one request, so it cannot be interrupted by a retirement.
-    const bool is_one_request = options.part.length && options.part.length <= kMaxChunkBytes;
+    // A short byte range is gathered at once, so it cannot be interrupted by a retirement.
+    const bool is_one_request = options.part.length && options.part.length < kMaxChunkBytes;
     lease = is_one_request ? nullptr : ReadLease::Acquire(session, *reply);
     Result<Object> object = LoadUntilFailback(session, *reply, lease.get(), options, attempt_number,
                                               call, &has_received_bytes);

@@ -1,6 +1,7 @@
 #include "client/get/selection_reader.h"
 
 #include <algorithm>
+#include <deque>
 #include <mutex>
 #include <set>
 
@@ -13,6 +14,7 @@ namespace {
 
 // Bytes of this amount stay in the processors' caches between the gather and the send.
 constexpr uint64_t kMaxPieceBytes = kMaxChunkBytes;
+constexpr uint64_t kMaxChunkRangeBytes = 8 * kMiB;
 constexpr size_t kMaxConcurrentRequestCount = 8;
 // From these sizes on, the client downloads a piece from its holder. Smaller ones come in the reply
 // of its node, which saves a round trip, but takes them across the network twice over TCP.
@@ -38,6 +40,17 @@ uint64_t FindPieceEnd(const ByteSelection& selection, uint64_t begin) {
   return selection.FindPosition(end_offset - end_offset % kMaxChunkBytes);
 }
 
+// Sets the end of the piece that starts at `read.begin`. Whole chunks need no gather.
+void PlanPiece(SelectionRead& read) {
+  const ByteSelection& selection = read.selection;
+  const uint64_t rest_size = selection.GetSize() - read.begin;
+  read.is_chunk_range = selection.axes.empty() && rest_size >= kMaxChunkBytes &&
+                        selection.GetObjectOffset(read.begin) % kMaxChunkBytes == 0;
+  read.end = read.is_chunk_range ? read.begin + std::min(rest_size - rest_size % kMaxChunkBytes,
+                                                         kMaxChunkRangeBytes)
+                                 : FindPieceEnd(selection, read.begin);
+}
+
 // One call of ReadSelections. Its threads each handle one request at a time.
 class SelectionReader {
  public:
@@ -47,9 +60,9 @@ class SelectionReader {
 
   Result<std::vector<Status>> Run(const Connection& connection, CallContext& call) {
     std::vector<SelectionPiece> pieces = PlanPieces(connection);
-    const std::vector<std::span<SelectionPiece>> requests = PlanRequests(pieces);
     uint64_t total_bytes = 0;
     for (const SelectionPiece& piece : pieces) total_bytes += piece.read.GetSize();
+    const std::vector<std::span<SelectionPiece>> requests = PlanRequests(pieces, total_bytes);
     const auto run_request = [&](uint32_t index, CallContext& request_call) -> Status {
       const Result<uint64_t> byte_count = ReadPieces(requests[index], request_call);
       ROSTRUM_RETURN_IF_ERROR(byte_count);
@@ -78,7 +91,7 @@ class SelectionReader {
                          .selection = target.copy.selection,
                          .holders = target.holders};
       for (size_t count = 0; read.end < read.selection.GetSize(); read.begin = read.end) {
-        read.end = FindPieceEnd(read.selection, read.begin);
+        PlanPiece(read);
         read.prefers_download = read.GetSize() >= min_download_bytes;
         pieces.push_back({index, count++, read});
         if (is_remote) std::ranges::rotate(read.holders, read.holders.begin() + 1);
@@ -91,7 +104,11 @@ class SelectionReader {
     return pieces;
   }
 
-  std::vector<std::span<SelectionPiece>> PlanRequests(std::span<SelectionPiece> pieces) const {
+  std::vector<std::span<SelectionPiece>> PlanRequests(std::span<SelectionPiece> pieces,
+                                                      uint64_t total_bytes) const {
+    // A large read keeps every thread busy also with several pieces in each round trip.
+    const uint64_t max_selected_bytes = std::clamp(total_bytes / (4 * kMaxConcurrentRequestCount),
+                                                   kMaxPieceBytes, kMaxSelectedBytes);
     std::vector<std::span<SelectionPiece>> requests;
     while (!pieces.empty()) {
       size_t count = 0;
@@ -102,7 +119,8 @@ class SelectionReader {
         selected_bytes += piece.read.GetSize();
         verified_bytes += std::min(piece.read.GetSpan() + kMaxChunkBytes,
                                    targets_[piece.target_index].object_size);
-        if (count > 0 && (selected_bytes > kMaxPieceBytes || verified_bytes > kMaxSelectionSpan)) {
+        if (count > 0 &&
+            (selected_bytes > max_selected_bytes || verified_bytes > kMaxSelectionSpan)) {
           break;
         }
       }
@@ -113,17 +131,16 @@ class SelectionReader {
   }
 
   // Returns the number of bytes that it has stored. Fails only with kCancelled.
-  Result<uint64_t> ReadPieces(std::span<SelectionPiece> pieces, CallContext& call) {
-    std::vector<SelectionPiece*> pending_pieces;
-    for (SelectionPiece& piece : pieces) pending_pieces.push_back(&piece);
+  Result<uint64_t> ReadPieces(std::span<const SelectionPiece> planned_pieces, CallContext& call) {
+    std::deque<SelectionPiece> queue(planned_pieces.begin(), planned_pieces.end());
     uint64_t byte_count = 0;
-    for (auto request = MakeRequest(pending_pieces); !pending_pieces.empty();
-         request = MakeRequest(pending_pieces)) {
+    for (auto pieces = TakePieces(queue); !pieces.empty(); pieces = TakePieces(queue)) {
+      session::ReadSelectionsRequest request;
+      for (const SelectionPiece& piece : pieces) request.reads.push_back(piece.read);
       auto reply = SendRequest(std::move(request), call);
       if (reply.code() == ErrorCode::kCancelled) return reply.status();
-      const std::vector<SelectionPiece*> sent_pieces = std::exchange(pending_pieces, {});
-      for (size_t index = 0; index < sent_pieces.size(); ++index) {
-        SelectionPiece& piece = *sent_pieces[index];
+      for (size_t index = 0; index < pieces.size(); ++index) {
+        const SelectionPiece& piece = pieces[index];
         const Status status =
             reply.ok() ? StorePiece(piece, reply->message[index], *reply->connection, call)
                        : reply.status();
@@ -133,8 +150,7 @@ class SelectionReader {
           byte_count += piece.read.GetSize();
         } else if (reply.ok() && reply->message[index].download && piece.read.prefers_download) {
           unreachable_nodes_.insert(reply->message[index].download->node);
-          piece.read.prefers_download = false;
-          pending_pieces.push_back(&piece);
+          QueueWithoutDownload(piece, queue);
         } else {
           statuses_[piece.target_index] = Status(ErrorCode::kUnavailable, status.message());
         }
@@ -143,21 +159,38 @@ class SelectionReader {
     return byte_count;
   }
 
-  // Removes the pieces of targets that have failed, because the caller repeats those whole. After a
-  // failed download, the client's node supplies that holder's pieces, if no other holder can.
-  session::ReadSelectionsRequest MakeRequest(std::vector<SelectionPiece*>& pieces) {
-    const std::lock_guard lock(mutex_);
-    std::erase_if(pieces,
-                  [this](const auto* piece) { return !statuses_[piece->target_index].ok(); });
-    const auto is_reachable = [this](NodeId node) { return !unreachable_nodes_.contains(node); };
-    session::ReadSelectionsRequest request;
-    for (SelectionPiece* piece : pieces) {
-      SelectionRead& read = piece->read;
-      if (!unreachable_nodes_.empty()) std::ranges::stable_partition(read.holders, is_reachable);
-      read.prefers_download &= std::ranges::any_of(read.holders, is_reachable);
-      request.reads.push_back(read);
+  // The bytes then come in the reply of the client's node, and a holder verifies them itself.
+  static void QueueWithoutDownload(SelectionPiece piece, std::deque<SelectionPiece>& queue) {
+    SelectionRead& read = piece.read;
+    read.is_chunk_range = read.prefers_download = false;
+    for (const uint64_t end = read.end; read.begin < end; read.begin = read.end) {
+      read.end = std::min(end, read.begin + kMaxPieceBytes);
+      queue.push_back(piece);
     }
-    return request;
+  }
+
+  // Takes the pieces of one request. It drops those of targets that have failed, because the caller
+  // repeats those whole, and it avoids the holders from which a download has failed.
+  std::vector<SelectionPiece> TakePieces(std::deque<SelectionPiece>& queue) {
+    const std::lock_guard lock(mutex_);
+    const auto is_reachable = [this](NodeId node) { return !unreachable_nodes_.contains(node); };
+    std::vector<SelectionPiece> pieces;
+    uint64_t gathered_bytes = 0;
+    while (!queue.empty() && pieces.size() < kMaxSelectionReadCount &&
+           gathered_bytes + queue.front().read.GetGatheredSize() <= kMaxSelectedBytes) {
+      SelectionPiece piece = std::move(queue.front());
+      queue.pop_front();
+      if (!statuses_[piece.target_index].ok()) continue;
+      std::vector<NodeId>& holders = piece.read.holders;
+      if (!unreachable_nodes_.empty()) std::ranges::stable_partition(holders, is_reachable);
+      if (piece.read.prefers_download && std::ranges::none_of(holders, is_reachable)) {
+        QueueWithoutDownload(std::move(piece), queue);
+        continue;
+      }
+      gathered_bytes += piece.read.GetGatheredSize();
+      pieces.push_back(std::move(piece));
+    }
+    return pieces;
   }
 
   Result<Received<std::vector<SelectedBytes>>> SendRequest(session::ReadSelectionsRequest request,
@@ -175,7 +208,16 @@ class SelectionReader {
   Status StorePiece(const SelectionPiece& piece, const SelectedBytes& result,
                     Connection& connection, CallContext& call) {
     ROSTRUM_RETURN_IF_ERROR(result.status);
-    if (result.download) return DownloadPiece(piece, result, connection, call);
+    if (result.download) {
+      const auto contact = std::ranges::find(contacts_, result.download->node, &NodeContact::GetId);
+      const NodeContact& node = contact == contacts_.end() ? connection.node() : *contact;
+      const Result<uint64_t> checksum =
+          piece.read.is_chunk_range
+              ? DownloadChunkRange(piece, *result.download, node, connection, call)
+              : DownloadGatheredBytes(piece, *result.download, node, connection, call);
+      if (!checksum.ok() || *checksum == result.checksum) return checksum.status();
+      return {ErrorCode::kUnavailable, "the downloaded bytes fail their checksum"};
+    }
     if (result.data.size() != piece.read.GetSize() ||
         ComputeChecksum(result.data) != result.checksum) {
       return {ErrorCode::kUnavailable, "the selected bytes fail their checksum"};
@@ -184,11 +226,40 @@ class SelectionReader {
     return {};
   }
 
-  Status DownloadPiece(const SelectionPiece& piece, const SelectedBytes& result,
-                       Connection& connection, CallContext& call) {
+  // These two return the checksum of the bytes that they have stored.
+  Result<uint64_t> DownloadChunkRange(const SelectionPiece& piece,
+                                      const SelectedBytes::Download& download,
+                                      const NodeContact& node, Connection& connection,
+                                      CallContext& call) {
     const SelectionRead& read = piece.read;
-    const auto contact = std::ranges::find(contacts_, result.download->node, &NodeContact::GetId);
-    const NodeContact& node = contact == contacts_.end() ? connection.node() : *contact;
+    const SelectionTarget& target = targets_[piece.target_index];
+    const ObjectDescriptor object{target.object, "selection", target.object_size,
+                                  download.chunk_size};
+    ROSTRUM_RETURN_IF_ERROR(ValidateDescriptor(object));
+    const uint32_t first_index = read.selection.GetObjectOffset(read.begin) / object.chunk_size;
+    ChunkRange chunks{first_index,
+                      first_index + static_cast<uint32_t>(read.GetSize() / object.chunk_size)};
+    std::vector<uint64_t> checksums(chunks.end);
+    ObjectMemory destination;
+    destination.AddSegment(read.selection.offset, target.copy.destination);
+    const Status status =
+        session_.bulk_client.DownloadRange({object, node, connection}, chunks, destination,
+                                           checksums, call, call.WithDeadline(call.deadline()));
+    if (status.code() == ErrorCode::kCorruption) {
+      const session::ReportCorruptionRequest report{object.id, download.node};
+      const auto reply = CallNode(connection.shared_from_this(), report, call);
+      if (reply.code() == ErrorCode::kCancelled) return reply.status();
+    }
+    ROSTRUM_RETURN_IF_ERROR(status);
+    return CombineChecksums(std::span(checksums).subspan(first_index), object.chunk_size,
+                            read.GetSize());
+  }
+
+  Result<uint64_t> DownloadGatheredBytes(const SelectionPiece& piece,
+                                         const SelectedBytes::Download& download,
+                                         const NodeContact& node, Connection& connection,
+                                         CallContext& call) {
+    const SelectionRead& read = piece.read;
     const StridedArray& destination = targets_[piece.target_index].copy.destination;
     std::byte* const contiguous_data = destination.GetContiguousData();
     const Result<MemoryRegion> buffer =
@@ -196,17 +267,14 @@ class SelectionReader {
                                    : MemoryRegion{{contiguous_data + read.begin, read.GetSize()}};
     ROSTRUM_RETURN_IF_ERROR(buffer);
 
-    const ObjectDescriptor object = DescribeDownload(result.download->object, read.GetSize());
+    const ObjectDescriptor object = DescribeDownload(download.object, read.GetSize());
     ChunkRange chunks{0, 1};
     uint64_t checksum = 0;
     ROSTRUM_RETURN_IF_ERROR(session_.bulk_client.DownloadRange(
         {object, node, connection}, chunks, ObjectMemory(buffer->bytes), {&checksum, 1}, call,
         call.WithDeadline(call.deadline())));
-    if (checksum != result.checksum) {
-      return {ErrorCode::kUnavailable, "the selected bytes fail their checksum"};
-    }
     if (contiguous_data == nullptr) destination.Write(read.begin, buffer->bytes);
-    return {};
+    return checksum;
   }
 
   Session& session_;

@@ -151,6 +151,7 @@ std::optional<NodeId> SelectionFetcher::ChooseForwarder(const Fetch& fetch) cons
 Duration SelectionFetcher::EstimateServiceTime(const std::vector<SelectionRead>& reads) const {
   double seconds = 0;
   for (const SelectionRead& read : reads) {
+    if (read.is_chunk_range) continue;
     seconds += static_cast<double>(read.GetSize()) / tunables_.min_send_bytes_per_second +
                static_cast<double>(read.GetSpan()) / tunables_.min_verify_bytes_per_second;
   }

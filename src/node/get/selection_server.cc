@@ -7,6 +7,13 @@
 #include "base/host.h"
 
 namespace rostrum {
+namespace {
+
+Status MakeMissingCopyError() {
+  return {ErrorCode::kNotFound, "the node has no complete copy of the object"};
+}
+
+}  // namespace
 
 Status ValidateReads(const std::vector<SelectionRead>& reads) {
   uint64_t selected_bytes = 0;
@@ -18,7 +25,7 @@ Status ValidateReads(const std::vector<SelectionRead>& reads) {
                        "positions {} to {} are outside the selection, or span more than {} bytes",
                        read.begin, read.end, kMaxSelectionSpan);
     }
-    selected_bytes += read.GetSize();
+    selected_bytes += read.GetGatheredSize();
   }
   if (reads.size() <= kMaxSelectionReadCount && selected_bytes <= kMaxSelectedBytes) return {};
   return MakeError(ErrorCode::kInvalidArgument,
@@ -65,6 +72,10 @@ Task<std::vector<SelectedBytes>> SelectionServer::ReadSelections(std::vector<Sel
   batch->reads = std::move(reads);
   size_t pending_count = 0;
   for (size_t index = 0; index < batch->reads.size(); ++index) {
+    if (batch->reads[index].is_chunk_range) {
+      batch->results[index] = DescribeChunkRange(batch->reads[index]);
+      continue;
+    }
     const Result<size_t> chunk_count = RequestChunks(batch->reads[index], index, queue);
     batch->results[index].status = chunk_count.status();
     if (chunk_count.ok()) pending_count += *chunk_count;
@@ -80,7 +91,7 @@ Task<std::vector<SelectedBytes>> SelectionServer::ReadSelections(std::vector<Sel
       chunks.clear();
       for (SelectedBytes& result : batch->results) {
         if (!result.status.ok()) result.data = {};
-        if (is_last) result.checksum = ComputeChecksum(result.data);
+        if (is_last && !result.download) result.checksum = ComputeChecksum(result.data);
       }
       return true;
     };
@@ -95,10 +106,27 @@ Task<std::vector<SelectedBytes>> SelectionServer::ReadSelections(std::vector<Sel
   co_return std::move(batch->results);
 }
 
+SelectedBytes SelectionServer::DescribeChunkRange(const SelectionRead& read) const {
+  const std::shared_ptr<Copy> copy = FindCopy(read);
+  if (!copy) return {MakeMissingCopyError()};
+  const ObjectDescriptor& object = copy->GetDescriptor();
+  const uint64_t offset = read.selection.GetObjectOffset(read.begin);
+  if (!read.selection.axes.empty() || !read.selection.Validate(object.size).ok() ||
+      offset % object.chunk_size != 0 || read.GetSize() % object.chunk_size != 0) {
+    return {MakeError(ErrorCode::kInvalidArgument, "{} bytes at offset {} are no chunk range",
+                      read.GetSize(), offset)};
+  }
+  const std::vector<uint64_t> checksums = copy->GetChunkChecksums();
+  const auto range =
+      std::span(checksums).subspan(offset / object.chunk_size, read.GetSize() / object.chunk_size);
+  return {.checksum = CombineChecksums(range, object.chunk_size, read.GetSize()),
+          .download = {{rpc_.local_node(), object.id, object.chunk_size}}};
+}
+
 Result<size_t> SelectionServer::RequestChunks(const SelectionRead& read, size_t read_index,
                                               const std::shared_ptr<ChunkQueue>& queue) {
   const std::shared_ptr<Copy> copy = FindCopy(read);
-  if (!copy) return Status(ErrorCode::kNotFound, "the node has no complete copy of the object");
+  if (!copy) return MakeMissingCopyError();
   const ObjectDescriptor& object = copy->GetDescriptor();
   ROSTRUM_RETURN_IF_ERROR(read.selection.Validate(object.size));
 

@@ -32,6 +32,7 @@ class SelectionServer {
   struct Chunk;
   struct ChunkQueue;
 
+  SelectedBytes DescribeChunkRange(const SelectionRead& read) const;
   // Starts to read the chunks that a read touches, and returns their count.
   Result<size_t> RequestChunks(const SelectionRead& read, size_t read_index,
                                const std::shared_ptr<ChunkQueue>& queue);
