@@ -1,7 +1,9 @@
 """Blocks, get_step and reads of global arrays."""
 
+import contextlib
 import itertools
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -229,6 +231,34 @@ def test_stage_restarts_on_another_rank_count(shared_cluster, stream):
     step = client.get_step(stream)
     assert (step.step, step.run, len(step.names)) == (2, second_run.id, 2)
     assert_same_bytes(step.read("c"), -field)
+
+
+def test_newest_step_never_mixes_runs_or_goes_stale(shared_cluster, stream):
+    writer, reader = shared_cluster.connect("n0"), shared_cluster.connect("n1")
+    writer.create_stream(stream, keep_steps=2)
+    complete_steps = []
+
+    def run_stage():
+        for name_count in [5, 3, 8] * 8:
+            run = writer.begin_run(stream, name_count)
+            for number in range((run.step or 0) + 1, (run.step or 0) + 4):
+                is_abandoned = number == (run.step or 0) + 3
+                for rank in range(name_count - is_abandoned):
+                    block = Block(np.array([[run.id, number]]), (rank, 0), (name_count, 2))
+                    writer.put_async(f"{stream}/{rank}", block, step=number, run=run.id)
+                writer.flush()
+                complete_steps.extend([] if is_abandoned else [number])
+
+    with ThreadPoolExecutor() as pool:
+        stage = pool.submit(run_stage)
+        while not stage.done():
+            min_step = max(complete_steps, default=0)
+            step = reader.get_step(stream, wait=True)
+            assert step.step >= min_step
+            with contextlib.suppress(rostrum.RetiredError):
+                assert step.read().tolist() == [[step.run, step.step]] * len(step.names)
+        stage.result()
+    assert reader.get_step(stream).read().shape == (8, 2)
 
 
 def test_step_never_reads_a_recreated_stream(start_cluster):
