@@ -90,6 +90,10 @@ struct SubscribeOptions {
   StartPosition start = StartPosition::kEarliest;
   bool copy = true;
   bool complete_steps = false;  // Delivers a version only once its step is complete.
+  // These need a group, and are unlimited by default.
+  std::optional<uint32_t> max_in_flight;   // Events that are delivered and not acknowledged.
+  std::optional<Duration> ack_timeout;     // After it, an event is delivered again, to any member.
+  std::optional<uint32_t> max_deliveries;  // After this many in vain, a version is parked.
 };
 
 struct Event {
@@ -109,6 +113,7 @@ struct Event {
   // Those of the subscription, which Client::AckMany needs.
   std::string group;
   uint64_t space_id = 0;
+  uint32_t delivery_count = 1;  // To any member of the group. A lower bound after a failover.
 };
 
 // The retained versions, lost ones included, that a group has not acknowledged.
@@ -188,6 +193,9 @@ class ROSTRUM_EXPORT Subscription {
   // Starts an Ack, which commits in a batch with others. Close, Client::Flush and Client::Close
   // wait for it, and the latter two report a failure that its future has not returned.
   Result<AckFuture> AckAsync(const Event& event, const CallOptions& call = {});
+  // Has the event delivered again, to any member, followed by its name's later unacknowledged
+  // versions. Does nothing if it is acknowledged, or has gone to another member already.
+  Status Nack(const Event& event, const CallOptions& call = {});
   void Close();
 
  private:

@@ -158,12 +158,15 @@ Handle<NameIterator> List(ClientHandle& client, nb::handle pattern) {
 
 Handle<Subscription> Subscribe(ClientHandle& client, nb::handle patterns, nb::handle group,
                                nb::handle start, bool copy, bool complete_steps,
-                               nb::handle timeout) {
+                               nb::handle queue_options, nb::handle timeout) {
   const SubscribeOptions options{
       .group = std::string(ToText("group", group)),
       .start = ToEnum<StartPosition>("start", start, "earliest", "latest"),
       .copy = copy,
-      .complete_steps = complete_steps};
+      .complete_steps = complete_steps,
+      .max_in_flight = ToOptionalNumber<uint32_t>("max_in_flight", queue_options[0]),
+      .ack_timeout = ToOptionalDuration("ack_timeout", queue_options[1]),
+      .max_deliveries = ToOptionalNumber<uint32_t>("max_deliveries", queue_options[2])};
   return Handle(
       CallMethod(client, &Client::Subscribe, timeout, ToTextList("patterns", patterns), options));
 }
@@ -263,7 +266,8 @@ nb::object GetNextInfo(Handle<NameIterator>& names, nb::handle timeout) {
 nb::tuple ExportEvent(const Event& event) {
   return nb::make_tuple(static_cast<int>(event.kind), event.name, event.version, event.last_version,
                         event.object ? nb::object(ExportObject(*event.object)) : nb::none(),
-                        event.step, ExportSequence(event.sequence), event.epoch, event.pattern);
+                        event.step, ExportSequence(event.sequence), event.epoch, event.pattern,
+ event.delivery_count);
 }
 
 // Appends the event to `events` instead of returning it, so that the exception of a signal handler

@@ -21,7 +21,7 @@ Array: TypeAlias = tuple[str, str, list[int], bool, Buffer]
 Payload: TypeAlias = Buffer | Array | list[Array]
 # (kind, name, version, last_version, object, step, sequence, epoch, pattern)
 Event: TypeAlias = tuple[
-    int, str, int, int, tuple[Info, Payload] | None, int | None, _Sequence | None, int, str
+    int, str, int, int, tuple[Info, Payload] | None, int | None, _Sequence | None, int, str, int
 ]
 _Ranges: TypeAlias = list[tuple[str, range]]
 # The fields of a Backlog.
@@ -127,6 +127,7 @@ class Client:
         start: str,
         copy: bool,
         complete_steps: bool,
+        queue_options: tuple[int | None, float | None, int | None],
         timeout: _Timeout,
         /,
     ) -> Subscription: ...
@@ -170,3 +171,6 @@ def ack_ranges(
     /,
 ) -> None: ...
 def ack_async(subscription: Subscription, event: AckFields, timeout: _Timeout, /) -> AckFuture: ...
+def nack(
+    subscription: Subscription, event: AckFields, delivery_count: int, timeout: _Timeout, /
+) -> None: ...

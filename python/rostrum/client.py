@@ -312,16 +312,23 @@ class Client:
         timeout: float | None = DEFAULT_TIMEOUT,
         *,
         complete_steps: bool = False,
+        max_in_flight: int | None = None,
+        ack_timeout: float | None = None,
+        max_deliveries: int | None = None,
     ) -> Subscription:
         """Receive each matching name's versions in order.
 
         The members of a `group` share the names, and resume after the group's acknowledgements.
         With `complete_steps`, a version arrives only once its step is complete.
+
+        A member holds at most `max_in_flight` unacknowledged events. One that it holds for
+        `ack_timeout` seconds is delivered again, and parked after `max_deliveries`.
         """
         group = "" if group is None else group
+        queue_options = max_in_flight, ack_timeout, max_deliveries
         return Subscription(
             self._native.subscribe(
-                patterns, group, start, bool(copy), bool(complete_steps), timeout
+                patterns, group, start, bool(copy), bool(complete_steps), queue_options, timeout
             ),
             group,
             self._native.get_space_id(),

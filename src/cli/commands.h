@@ -22,6 +22,7 @@ void AddVersionCommands(CLI::App& app);
 // export and import.
 void AddArchiveCommands(CLI::App& app);
 void AddStreamCommands(CLI::App& app);
+void AddGroupCommands(CLI::App& app);
 void AddStatusCommands(CLI::App& app);
 
 }  // namespace rostrum

@@ -358,6 +358,12 @@ struct SubscribeRequest {
   bool has_more_positions = false;  // The resumption continues with AddPositionsRequest.
   std::vector<std::string> deleted_streams;
   bool has_started_at_latest = false;  // To resume.
+  // The rest is for a group member. See SubscribeOptions; 0 is no limit.
+  uint32_t max_in_flight = 0;
+  uint32_t max_deliveries = 0;
+  Duration ack_timeout{};
+  std::string host;
+  uint32_t process_id = 0;
 };
 
 // The next page of a resumed subscription's positions. Events flow after the last page.
@@ -386,6 +392,7 @@ struct EventReply {
   std::optional<ObjectReply> object;
   std::optional<int64_t> step;
   Epoch epoch{};  // See ShardEvent.
+  uint32_t delivery_count = 1;
 };
 
 struct PollReply {
@@ -412,6 +419,8 @@ struct UnsubscribeNotice {
   static constexpr MessageType kType{Plane::kSession, "session.Unsubscribe"};
 
   SubscriptionId subscription{};
+  // How many events its polls have returned on this connection, or 0 if it will resume.
+  std::optional<uint64_t> returned_event_count;
 };
 
 }  // namespace rostrum::session
