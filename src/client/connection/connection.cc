@@ -72,7 +72,7 @@ Status Connection::StartCall(MessageType type, ByteView payload, ReplyHandler on
 void Connection::StartHeartbeats() {
   if (sends_heartbeats_.exchange(true)) return;
   const auto send_heartbeats = [reference = weak_from_this(),
-                                interval = 2 * liveness_.silence_timeout] {
+                                interval = liveness_.silence_timeout / 4] {
     while (true) {
       std::this_thread::sleep_for(interval);
       const std::shared_ptr<Connection> connection = reference.lock();

@@ -70,9 +70,11 @@ void ClientSession::RecordHeartbeat(const session::HeartbeatNotice& /*notice*/) 
 
 // It counts checks instead of time, so that this node's own pause is not taken for the client's.
 Task<> ClientSession::WatchHeartbeats() {
-  constexpr uint32_t kMaxSilentCheckCount = 12;
+  constexpr uint32_t kMaxSilentCheckCount = 8;
   for (; silent_check_count_ < kMaxSilentCheckCount; ++silent_check_count_) {
-    co_await Sleep(context_.loop, context_.view.settings().failure_timeout / 4);
+    // Where nodes are starved of CPU time, so are clients.
+    const int divisor = context_.view.snapshot().is_overloaded ? 1 : 4;
+    co_await Sleep(context_.loop, context_.view.settings().GetSuspicionTimeout() / divisor);
   }
   if (operations_) operations_->subscriptions.CloseSubscriptions();
 }
