@@ -69,7 +69,7 @@ void MeasureRegistration(const Options& options, const std::string& group) {
     longest_time = std::max(longest_time, step_time);
   }
   const TimePoint removal_time = Clock::now();
-  table.UnregisterSubscriber(SubscriptionId{}, 0);
+  table.UnregisterSubscriber({});
   fmt::print("{}: registration {}, longest step {}; removal {}\n",
              group.empty() ? "without a group" : "group member", FormatDuration(total_time),
              FormatDuration(longest_time), FormatDuration(Clock::now() - removal_time));

@@ -4,7 +4,7 @@
 
 namespace rostrum::python {
 
-// Adds AckFuture, and the functions that acknowledge in batches or asynchronously.
+// Adds AckFuture, and the functions that acknowledge in batches or asynchronously, or reject.
 void BindAcknowledgements(nanobind::module_& module);
 
 }  // namespace rostrum::python

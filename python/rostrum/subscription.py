@@ -48,7 +48,8 @@ class Event:
 
     A "rollback" event has the stream as its `name`: the steps above `step`, or all if that is None,
     were abandoned. If it has a `pattern`, that holds only for the matching names. An "incomplete"
-    event is a version whose `step` will never be complete.
+    event is a version whose `step` will never be complete. `delivery_count` counts the
+    deliveries to any member of the group, and is a lower bound after a failover.
     """
 
     kind: EventKind
@@ -61,6 +62,7 @@ class Event:
     _source: _EventSource = dataclasses.field(repr=False)
     _epoch: int = dataclasses.field(repr=False)
     pattern: str | None = None
+    delivery_count: int = 1
 
     def ack(self, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """Commit the group's acknowledgement of the event. Does nothing without a group."""
@@ -73,6 +75,10 @@ class Event:
         """Start `ack`, which commits in a batch with others. `flush` and `close` wait for it."""
         _exit.finish_puts_at_exit()
         return AckFuture(_native.ack_async(self._source.subscription, _encode_ack(self), timeout))
+
+    def nack(self, timeout: float | None = DEFAULT_TIMEOUT) -> None:
+        """Have the event delivered again, to any member, and then its name's later versions."""
+        _native.nack(self._source.subscription, _encode_ack(self), self.delivery_count, timeout)
 
 
 def _encode_ack(event: Event) -> _native.AckFields:
@@ -107,7 +113,7 @@ def encode_ranges(ranges: Iterable[tuple[str, int | range]]) -> list[tuple[str, 
 
 
 def _decode_event(fields: _native.Event, source: _EventSource) -> Event:
-    kind, name, version, last_version, content, step, sequence, epoch, pattern = fields
+    kind, name, version, last_version, content, step, sequence, epoch, pattern, delivery_count = fields
     delivered = (
         None
         if content is None
@@ -124,6 +130,7 @@ def _decode_event(fields: _native.Event, source: _EventSource) -> Event:
         source,
         epoch,
         pattern or None,
+        delivery_count,
     )
 
 

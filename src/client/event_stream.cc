@@ -1,12 +1,16 @@
 #include "client/event_stream.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <set>
 #include <string_view>
 #include <thread>
 
+#include "base/host.h"
 #include "client/get/object_loader.h"
 #include "client/subscription_positions.h"
+#include "protocol/group_messages.h"
 
 namespace rostrum::client {
 namespace {
@@ -38,6 +42,11 @@ Sequence MakeSequence(const VersionInfo& input, std::string_view group) {
   return {{.id = hash | 1, .origin = input.origin}, input.version};
 }
 
+// True if the node has discarded its delivery of the event with this `number`.
+bool IsTakenBack(const NackList::Nack& nack, std::string_view name, uint64_t number) {
+  return name == nack.name && number > 0 && number <= nack.reply.event_count;
+}
+
 bool IsTransient(const Status& status) {
   return status.code() == ErrorCode::kUnavailable || status.code() == ErrorCode::kBackpressure ||
          status.code() == ErrorCode::kOutcomeUnknown;
@@ -46,12 +55,16 @@ bool IsTransient(const Status& status) {
 }  // namespace
 
 EventStream::EventStream(std::shared_ptr<Session> session, session::SubscribeRequest request,
-                         PositionTable positions, bool copy)
+                         PositionTable positions, bool copy, std::shared_ptr<NackList> nacks)
     : session_(std::move(session)),
       copy_(copy),
+      nacks_(std::move(nacks)),
       request_(std::move(request)),
       positions_(std::move(positions)) {
   request_.subscription = SubscriptionId{GenerateRandomId()};
+  request_.host = GetHostName();
+  request_.process_id = getpid();
+  nacks_->set_subscription(request_.subscription);
 }
 
 Status EventStream::Subscribe(CallContext& call) {
@@ -59,7 +72,11 @@ Status EventStream::Subscribe(CallContext& call) {
     Result<std::shared_ptr<Connection>> connection = session_->connections->GetConnection(call);
     ROSTRUM_RETURN_IF_ERROR(connection);
     if (is_subscribed_ && *connection == connection_) return {};
-    Unsubscribe();
+    Unsubscribe(/*returned_event_count=*/0);
+    ApplyNacks();
+    pending_nacks_.clear();
+    returned_event_count_ = received_event_count_ = 0;
+    for (BufferedEvent& buffered : events_) buffered.number = 0;
     connection_ = std::move(*connection);
     if (!request_.group.empty()) connection_->StartHeartbeats();
     if (!copy_) arrivals_.emplace(connection_, *session_->workers);
@@ -81,21 +98,52 @@ Status EventStream::Subscribe(CallContext& call) {
     request_.has_started_at_latest |= request_.start == StartPosition::kLatest;
     request_.start = StartPosition::kEarliest;
     request_.rollback_positions = reply->message.rollback_positions;
+    if (ApplyNacks()) continue;  // They may have reached the node before the subscription did.
     is_subscribed_ = true;
     return {};
   }
 }
 
-void EventStream::Unsubscribe() {
+bool EventStream::ApplyNacks() {
+  std::vector<NackList::Nack> nacks = nacks_->TakeNacks();
+  for (NackList::Nack& nack : nacks) {
+    positions_.SetPosition(nack.name, std::min(positions_.GetPosition(nack.name), nack.version - 1));
+    if (nack.reply.attempt + 1 != request_.attempt) continue;
+    std::erase_if(events_, [&](const BufferedEvent& buffered) {
+      if (!IsTakenBack(nack, buffered.event.name, buffered.number)) return false;
+      if (buffered.load) load_sources_.extract(buffered.source_node);
+      return true;
+    });
+    if (nack.reply.event_count > received_event_count_) pending_nacks_.push_back(std::move(nack));
+  }
+  return !nacks.empty();
+}
+
+Result<bool> EventStream::IsAcknowledgedByGroup(const Event& event, CallContext& call) {
+  if (request_.group.empty()) return false;
+  CallContext check_call = ExtendForRecovery(call);
+  const auto reply = session_->connections->Call(
+      session::IsAcknowledgedRequest{
+          {{}, event.name, request_.group, event.version, Epoch{event.epoch}}},
+      check_call);
+  if (reply.code() == ErrorCode::kLost) return false;
+  ROSTRUM_RETURN_IF_ERROR(reply);
+  return reply->message;
+}
+
+void EventStream::Unsubscribe(uint64_t returned_event_count) {
   // The positions do not cover the reply to an abandoned poll, so its events are sent again.
   poll_.reset();
   is_subscribed_ = false;
-  if (connection_) connection_->Send(session::UnsubscribeNotice{request_.subscription});
+  if (connection_) {
+ connection_->Send(session::UnsubscribeNotice{request_.subscription, returned_event_count});
+}
 }
 
 Result<std::optional<Event>> EventStream::Poll(CallContext& call) {
   uint32_t failure_count = 0;
   while (!HasEnded()) {
+    ApplyNacks();
     Status status = events_.empty() && rollbacks_.empty() ? ReceiveEvents(call) : Status();
     if (events_.empty() && !rollbacks_.empty()) return std::optional(TakeRollbackEvent());
     Result<std::optional<Event>> event = TakeLoadedEvent(call);
@@ -156,11 +204,18 @@ void EventStream::BufferEvents(Received<session::PollReply> reply) {
   request_.deleted_streams = std::move(reply.message.deleted_streams);
   rollbacks_.assign(reply.message.rollbacks.begin(), reply.message.rollbacks.end());
   for (session::EventReply& event : reply.message.events) {
+    const uint64_t number = ++received_event_count_;
+    const auto is_taken_back = [&](const NackList::Nack& nack) {
+      return IsTakenBack(nack, event.name, number);
+    };
+    if (std::ranges::any_of(pending_nacks_, is_taken_back)) continue;
     positions_.SetPosition(event.name, event.last_version);
     BufferedEvent& buffered = events_.emplace_back();
+    buffered.number = number;
     buffered.event = {event.kind, std::move(event.name), event.version, event.last_version};
     buffered.event.step = event.step;
     buffered.event.epoch = ToInteger(event.epoch);
+    buffered.event.delivery_count = event.delivery_count;
     if (!event.object) continue;
     buffered.object_id = event.object->object.id;
     ReceivedObject location{std::move(*event.object), reply.connection};
@@ -174,6 +229,7 @@ void EventStream::BufferEvents(Received<session::PollReply> reply) {
     if (arrivals_) location.known_checksums = arrivals_->TakeChecksums(location.message);
     buffered.location = std::move(location);
   }
+  pending_nacks_.clear();
 }
 
 Status EventStream::ReceiveBesideStalledEvents(CallContext& call) {
@@ -195,7 +251,17 @@ Result<std::optional<Event>> EventStream::TakeLoadedEvent(CallContext& call) {
       buffered->location.reset();  // It holds a pin or the object's bytes.
       continue;
     }
-    const Result<bool> is_loaded = LoadEventObject(*buffered, call);
+    Result<bool> is_loaded = LoadEventObject(*buffered, call);
+    // Another member may have consumed the version since the node sent its event.
+    if (buffered->has_retired_during_load) {
+      const Result<bool> is_acknowledged = IsAcknowledgedByGroup(buffered->event, call);
+      if (is_acknowledged.ok() && *is_acknowledged) {
+        events_.erase(buffered);
+        return TakeLoadedEvent(call);
+      }
+      if (!is_acknowledged.ok()) is_loaded = is_acknowledged;
+      if (IsTransient(is_acknowledged.status())) is_loaded = false;
+    }
     if (is_loaded.code() == ErrorCode::kCancelled) return is_loaded.status();
     if (!is_loaded.ok()) {
       if (!std::exchange(buffered->has_reported_error, true)) return is_loaded.status();
@@ -205,6 +271,7 @@ Result<std::optional<Event>> EventStream::TakeLoadedEvent(CallContext& call) {
       if (event->kind == EventKind::kLost) {
         session_->read_versions.ForgetVersions(event->name, event->version, event->last_version);
       }
+      returned_event_count_ = std::max(returned_event_count_, buffered->number);
       events_.erase(buffered);
       return event;
     }
@@ -237,6 +304,7 @@ Result<bool> EventStream::LoadEventObject(BufferedEvent& buffered, CallContext& 
     event.kind = EventKind::kLost;
   } else if (object.code() == ErrorCode::kRetired || object.code() == ErrorCode::kNotFound) {
     event.kind = EventKind::kRetired;  // It is not found after the deletion of its stream.
+    buffered.has_retired_during_load = true;
   } else if (IsTransient(object.status())) {
     buffered.location.reset();
     buffered.retry_time = Clock::now() + CallContext::GetRetryDelay(buffered.attempt_count);

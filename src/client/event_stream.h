@@ -4,10 +4,12 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "client/get/arrival_checksummer.h"
 #include "client/get/background_load.h"
 #include "client/get/object_source.h"
+#include "client/nack_list.h"
 #include "client/session.h"
 #include "protocol/position_table.h"
 #include "rostrum/client.h"
@@ -21,10 +23,10 @@ class EventStream {
  public:
   // `request` has the patterns, the group and the start.
   EventStream(std::shared_ptr<Session> session, session::SubscribeRequest request,
-              PositionTable positions, bool copy);
+              PositionTable positions, bool copy, std::shared_ptr<NackList> nacks);
   EventStream(const EventStream&) = delete;
   EventStream& operator=(const EventStream&) = delete;
-  ~EventStream() { Unsubscribe(); }
+  ~EventStream() { Unsubscribe(returned_event_count_); }
 
   // Opens or resumes the subscription on the client's current connection, unless it is open there.
   Status Subscribe(CallContext& call);
@@ -45,13 +47,20 @@ class EventStream {
     std::optional<ReceivedObject> location;  // Empty after a failed attempt to load the object.
     std::unique_ptr<BackgroundLoad> load;    // Takes over a location that may stall.
     NodeId source_node{};                    // The first of a remote `location`.
+    uint64_t number = 0;  // Its `received_event_count_`, or 0 if an earlier attempt sent it.
     ObjectId object_id{};
     uint32_t attempt_count = 0;
     TimePoint retry_time;
     bool has_reported_error = false;
+    bool has_retired_during_load = false;
   };
 
-  void Unsubscribe();
+  void Unsubscribe(uint64_t returned_event_count);
+  // Discards what follows the rejected versions, so that a resumed subscription receives them too.
+  // Returns false if there were none.
+  bool ApplyNacks();
+  // True if the group has acknowledged the version of `event`, which has retired.
+  Result<bool> IsAcknowledgedByGroup(const Event& event, CallContext& call);
   Status ReceiveEvents(CallContext& call);
   Event TakeRollbackEvent();
   void BufferEvents(Received<session::PollReply> reply);
@@ -66,12 +75,17 @@ class EventStream {
 
   const std::shared_ptr<Session> session_;
   const bool copy_;
+  const std::shared_ptr<NackList> nacks_;
   session::SubscribeRequest request_;
   PositionTable positions_;
   session::SubscriptionPositions finished_positions_;
   std::shared_ptr<Connection> connection_;      // Where the latest SubscribeRequest was sent.
   std::optional<ArrivalChecksummer> arrivals_;  // For views on that connection.
   bool is_subscribed_ = false;
+  // These two count from the latest SubscribeRequest.
+  uint64_t received_event_count_ = 0;
+  uint64_t returned_event_count_ = 0;
+  std::vector<NackList::Nack> pending_nacks_;  // They affect the reply to `poll_`.
   std::optional<PendingReply<session::PollReply>> poll_;
   TimePoint poll_deadline_;
   std::deque<BufferedEvent> events_;    // Those of one PollReply, and those of stalled names.

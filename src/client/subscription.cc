@@ -10,6 +10,26 @@
 #include "protocol/names.h"
 
 namespace rostrum {
+namespace {
+
+Status ValidateSubscribeOptions(const SubscribeOptions& options) {
+  if (options.group.empty()) {
+    if (!options.max_in_flight && !options.ack_timeout && !options.max_deliveries) return {};
+    return {ErrorCode::kInvalidArgument,
+            "max_in_flight, ack_timeout and max_deliveries need a group"};
+  }
+  if (options.max_in_flight == 0U || options.max_deliveries == 0U) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} is 0; it must be at least 1",
+                     options.max_in_flight == 0U ? "max_in_flight" : "max_deliveries");
+  }
+  if (options.ack_timeout && *options.ack_timeout <= Duration::zero()) {
+    return MakeError(ErrorCode::kInvalidArgument, "ack_timeout is {} s; it must be positive",
+                     ToSeconds(*options.ack_timeout));
+  }
+  return ValidateGroupName(options.group);
+}
+
+}  // namespace
 
 // Makes an EventStream safe across threads and forks. Threads poll one at a time. A forked child
 // becomes a new subscriber, which starts after the events that the parent had returned.
@@ -22,7 +42,10 @@ class Subscription::Impl {
         request_{.patterns = std::move(patterns),
                  .group = options_.group,
                  .start = options_.start,
-                 .complete_steps = options_.complete_steps} {}
+                 .complete_steps = options_.complete_steps,
+                 .max_in_flight = options_.max_in_flight.value_or(0),
+                 .max_deliveries = options_.max_deliveries.value_or(0),
+                 .ack_timeout = options_.ack_timeout.value_or(Duration())} {}
 
   ~Impl() {
     if (client::IsExitingDuringCall()) {
@@ -74,6 +97,25 @@ class Subscription::Impl {
     return client_->GetAsyncAcks().Submit(std::move(*request), context);
   }
 
+  Status Nack(const Event& event, const CallOptions& call) {
+    if (options_.group.empty() || event.kind == EventKind::kRollback) {
+      return {ErrorCode::kInvalidArgument,
+              "nack needs a subscription with a group, and an event other than a rollback"};
+    }
+    ROSTRUM_RETURN_IF_ERROR(MakeAck(event));
+    std::unique_lock lock(mutex_);
+    if (is_closed_) return {};
+    const std::shared_ptr<client::NackList> nacks = state_->nacks;
+    lock.unlock();
+    // This one takes effect if the subscription resumes on another node.
+    nacks->AddNack({event.name, event.version});
+    const Result<session::NackReply> reply = client_->Call(
+        session::NackRequest{nacks->subscription(), event.name, event.version, event.delivery_count},
+        call);
+    if (reply.ok() && reply->event_count > 0) nacks->AddNack({event.name, event.version, *reply});
+    return reply.status();
+  }
+
   void Close() {
     if (client::IsExitingDuringCall()) return;
     WaitForAsyncAcks();
@@ -87,6 +129,7 @@ class Subscription::Impl {
  private:
   struct ProcessState {
     std::unique_ptr<client::EventStream> stream;  // The polling thread takes it for the call.
+    const std::shared_ptr<client::NackList> nacks = std::make_shared<client::NackList>();
     bool is_polling = false;
     std::condition_variable poll_finished;
   };
@@ -107,7 +150,7 @@ class Subscription::Impl {
 
   std::unique_ptr<client::EventStream> CreateStream() const {
     return std::make_unique<client::EventStream>(client_->GetSession(), request_, positions_,
-                                                 options_.copy);
+                                                 options_.copy, state_->nacks);
   }
 
   Result<std::optional<Event>> PollExclusively(client::CallContext& call) {
@@ -185,12 +228,16 @@ Result<AckFuture> Subscription::AckAsync(const Event& event, const CallOptions& 
   return impl_->AckAsync(event, call);
 }
 
+Status Subscription::Nack(const Event& event, const CallOptions& call) {
+  return impl_->Nack(event, call);
+}
+
 void Subscription::Close() { impl_->Close(); }
 
 Result<Subscription> Client::Subscribe(const std::vector<std::string>& patterns,
                                        const SubscribeOptions& options, const CallOptions& call) {
   if (patterns.empty()) return Status(ErrorCode::kInvalidArgument, "patterns is empty");
-  if (!options.group.empty()) ROSTRUM_RETURN_IF_ERROR(ValidateGroupName(options.group));
+  ROSTRUM_RETURN_IF_ERROR(ValidateSubscribeOptions(options));
   client::CallContext context(call);
   ROSTRUM_RETURN_IF_ERROR(client::CheckPatterns(*impl_, patterns, context));
   auto subscription = std::make_shared<Subscription::Impl>(impl_, patterns, options);

@@ -27,6 +27,8 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::LookUpVersion);
     AddRoute(&Shard::AckVersions);
     AddRoute(&Shard::AckBatch);
+    AddRoute(&Shard::ProposeRequest<ParkVersionRequest>);
+    AddRoute(&Shard::ProposeRequest<RetryParkedRequest>);
     AddRoute(&Shard::GetStatus);
     AddRoute(&Shard::ReadChecksum);
     AddRoute(&Shard::AwaitEpoch);

@@ -197,6 +197,10 @@ Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {
       }
     }
     if (leader_) status->problems = ListRunProblems(*state_, leader_->context().GetLogTime());
+    if (leader_) {
+      std::ranges::move(leader_->subscriptions().ListProblems(),
+                        std::back_inserter(status->problems));
+    }
     status->usage = {state_->GetMemoryBytes(), snapshot_count_, is_taking_snapshot_,
                      state_->memory_budget_bytes()};
     if (leader_) status->usage.retired_input_bytes = leader_->pin_resolver().SumRetiredInputBytes();

@@ -63,17 +63,15 @@ void ShardLeader::OnCommandApplied(const ShardCommand& command) {
   const ShardEffects& effects = context_.state().effects();
   if (const auto* commit = std::get_if<CommitRequest>(&command)) {
     if (effects.has_new_version) {
-      subscriptions_->OnVersionCommitted(commit->object.name, commit->object.size,
-                                         commit->coordinator);
+      subscriptions_->OnVersionCommitted(commit->object, commit->coordinator);
       if (commit->pins) recipe_monitor_.WatchRecipe(commit->lineage.value().recipe);
     }
   } else if (const auto* restore = std::get_if<RestoreNameRequest>(&command)) {
-    subscriptions_->OnVersionCommitted(restore->name, 0, NodeId{});  // A new retired range.
-  } else if (const auto* ack = std::get_if<AckRequest>(&command)) {
-    subscriptions_->OnAcknowledged(ack->name, ack->group);
-  } else if (const auto* batch = std::get_if<AckBatchRequest>(&command)) {
-    for (const AckRequest& entry : batch->acknowledgements)
-      subscriptions_->OnAcknowledged(entry.name, entry.group);
+    subscriptions_->OnVersionCommitted({.name = restore->name}, NodeId{});  // A new retired range.
+  } else if (const auto* park = std::get_if<ParkVersionRequest>(&command)) {
+    subscriptions_->OnVersionParked(*park);
+  } else if (const auto* retry = std::get_if<RetryParkedRequest>(&command)) {
+    subscriptions_->OnParkedVersionsRetried(*retry);
   } else if (const auto* offers = std::get_if<OfferReplicasRequest>(&command)) {
     SendFlushRoles(context_, *offers);
   } else if (std::holds_alternative<UpdateMapCommand>(command)) {
@@ -86,11 +84,13 @@ void ShardLeader::OnCommandApplied(const ShardCommand& command) {
   } else if (const auto* restored = std::get_if<RestoreRunsRequest>(&command)) {
     subscriptions_->OnRunRecordApplied(restored->stream);
   }
+  for (const ShardEffects::Acknowledgement& ack : effects.acknowledgements)
+    subscriptions_->OnAcknowledged(ack.name, ack.group, ack.range);
   subscriptions_->SetShardOpen(context_.state().recovery().header().is_open);
   runs_.OnCommandApplied(command);
   for (const std::string& name : effects.returned_names) subscriptions_->OnVersionReturned(name);
   for (const std::string& name : effects.lost_names)
-    subscriptions_->OnVersionCommitted(name, 0, NodeId{});
+    subscriptions_->OnVersionCommitted({.name = name}, NodeId{});
   pin_resolver_.OnStateChanged();
   cuts_.OnCommandApplied(command);
   HandleDegradedVersions(effects.degraded_versions);

@@ -29,6 +29,9 @@ constexpr bool IsSignificantChange(ByteRate reported, ByteRate current, ByteRate
   return (reported > current ? reported - current : current - reported) > total / 32;
 }
 
+// A member's share of new names is in proportion to its weight.
+inline constexpr uint32_t kDefaultMemberWeight = 256;
+
 // For each pattern whose scan is unfinished, the last visited name.
 using NameCursor = std::map<std::string, std::string>;
 
@@ -74,6 +77,7 @@ struct SubscriptionSpec {
   RollbackPositions rollback_positions;
   bool complete_steps = false;
   bool has_started_at_latest = false;
+  uint32_t max_deliveries = 0;  // 0 is no limit.
 };
 
 // Bounds the time for which one RegisterSubscriberRequest occupies the leader's consensus loop.
@@ -97,12 +101,18 @@ struct RegisterSubscriberRequest {
   std::map<std::string, Version> positions;  // The highest version that the node has received.
   // The names that the previous leader had assigned to this group member.
   std::map<std::string, ByteRate> claims;
-  ByteRate other_shards_load = 0;
   uint64_t page_index = 0;
-  // The highest version that the client has received, where that is below the node's position.
-  std::map<std::string, Version> delivered_positions;
+  std::vector<std::string> held_names;  // The node has not seen all their deliveries acknowledged.
   // For a group member with `has_started_at_latest`, the highest version that it may have skipped.
   std::map<std::string, Version> skipped_positions;
+};
+
+// A group member's client has received a version, and will not acknowledge it.
+struct FailedDelivery {
+  std::string name;
+  Version version = 0;
+  uint32_t delivery_count = 0;
+  bool may_park = true;  // False if it is only repeated because an earlier version is.
 };
 
 struct UnregisterSubscriberNotice {
@@ -111,6 +121,7 @@ struct UnregisterSubscriberNotice {
   GroupId shard{};
   SubscriptionId subscription{};
   uint32_t attempt = 0;
+  std::vector<FailedDelivery> failures;
 };
 
 struct ShardEvent {
@@ -122,6 +133,10 @@ struct ShardEvent {
   ByteRate rate = 0;                    // Not 0 for a group member, which now claims the name.
   std::optional<int64_t> step;
   Epoch epoch{};  // The shard's applied epoch, which identifies the stream's incarnation.
+  // These three are for a group member.
+  NodeId producer{};
+  uint32_t move_count = 0;  // How often members' nodes have returned it.
+  uint32_t delivery_count = 1;
 
   // The approximate memory of a queued event in bytes, which is the unit of flow control.
   uint64_t GetCost() const {
@@ -134,8 +149,31 @@ struct ShardEvent {
 inline constexpr uint64_t kNameWindowBytes = 64 * kKiB;
 
 inline constexpr Version kUnconditionalRelease = std::numeric_limits<Version>::max();
-// The node discards the queued events of a paused name, but keeps its claim.
-inline constexpr Version kReleaseOfEventsOnly = kUnconditionalRelease - 1;
+
+// The group has acknowledged `first_version`..`last_version` of a member's name, and all up to
+// `floor`.
+struct AckNotice {
+  std::string name;
+  Version first_version = 0;
+  Version last_version = 0;
+  Version floor = 0;
+};
+
+enum class NameChangeKind : uint8_t {
+  kRetarget,  // The versions that commit from now on go to `member`.
+  kReturn,    // The node has discarded the events above `position`. They go to `member`, or to any.
+  kKeep,      // The client needs the withheld versions in order to acknowledge.
+};
+
+// What a group member's node asks of the shard for one of its names.
+struct NameChange {
+  NameChangeKind kind = NameChangeKind::kRetarget;
+  std::string name;
+  std::optional<SubscriptionId> member;
+  Version position = 0;
+  std::vector<FailedDelivery> failures;
+  uint64_t number = 0;  // Counts from 1 for each shard.
+};
 
 enum class ShardProgress : uint8_t {
   kOpen,     // More events can follow.
@@ -158,6 +196,15 @@ struct EventBatch {
   std::vector<VersionRecord>
       upcoming_versions;  // Their events follow once their steps are complete.
   Status refusal;         // Why an event cannot be sent.
+
+  // The rest is for a group member.
+  uint64_t name_count = 0;
+  uint64_t change_count = 0;  // The batch reflects the NameChanges up to this number.
+  std::vector<AckNotice> acknowledgements;  // They precede `events`.
+  // Whether the name's next versions wait for this member's acknowledgements, to go to another.
+  std::map<std::string, bool> withheld_names;
+  // Unacknowledged events, without records, that the client received before it resumed.
+  std::vector<ShardEvent> held_events;
 };
 
 // A long poll for the batch after `received_batch`. The leader retains a batch until a request
@@ -175,15 +222,13 @@ struct FetchEventsRequest {
   std::map<std::string, Version> released_positions;
   uint64_t credit_bytes = 0;
   std::vector<std::string> saturated_names;  // Sorted. The batch has no event for these.
-  ByteRate other_shards_load = 0;
+  uint32_t weight = kDefaultMemberWeight;
   // The client waits for the end while it holds unacknowledged versions. Two such members do not
   // wait for each other's versions, which would be a deadlock.
   bool is_awaiting_end = false;
   Duration wait_time{};
-  // Like `released_positions`, for the names whose release the node has refused.
-  std::map<std::string, Version> retained_positions;
-  uint64_t poll_count = 0;  // Of the client.
-  bool has_ended = false;   // The client takes no further event.
+  std::vector<NameChange> changes;  // Those that no batch has confirmed, in order.
+  bool has_ended = false;           // The client takes no further event.
 };
 
 // Returns the nodes whose subscribers will read the next version of `name`. It is a hint for
@@ -196,6 +241,8 @@ struct FindConsumersRequest {
   std::string name;
   uint64_t size = 0;
   NodeId producer{};
+  ObjectId object{};   // Identifies the put. Zero asks only for the name's present consumers.
+  Duration timeout{};  // The producer's node waits this long for the reply.
 };
 
 }  // namespace rostrum

@@ -12,6 +12,7 @@
 #include "directory/lineage/state/lineage_table.h"
 #include "directory/runs/state/run_commands.h"
 #include "protocol/ack_messages.h"
+#include "protocol/parking_messages.h"
 #include "protocol/cluster_map.h"
 #include "protocol/lineage_messages.h"
 #include "protocol/name_state_messages.h"
@@ -165,7 +166,8 @@ using ShardCommand = std::variant<
     PinInputRequest, ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
     FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest, RecordAssignmentCommand,
     DecideRunRecordCommand, ApplyRunRecordCommand, CheckRetentionCommand, ChecksumCommand,
-    RefoundShardCommand, OpenShardCommand, RestoreRunsRequest, RetireLostCommand, AckBatchRequest>;
+    RefoundShardCommand, OpenShardCommand, RestoreRunsRequest, RetireLostCommand, AckBatchRequest,
+    ParkVersionRequest, RetryParkedRequest>;
 
 // An entry applies by the rules of the build that proposed it, so that a replica which replays it
 // after an upgrade reaches the same state as one whose snapshot includes it.

@@ -22,7 +22,14 @@ struct RemovedVersion {
 
 // The results of one log entry that the shard's leader must act on.
 struct ShardEffects {
+  struct Acknowledgement {
+    std::string name;
+    std::string group;
+    VersionRange range;
+  };
+
   bool has_new_version = false;
+  std::vector<Acknowledgement> acknowledgements;  // Those that succeeded.
   std::vector<DroppedReplica> drops;
   std::vector<RemovedVersion> removed_versions;
   std::vector<VersionId> degraded_versions;  // Not kProtected. They may have retired since.
@@ -32,6 +39,7 @@ struct ShardEffects {
 
   void Clear() {
     has_new_version = false;
+    acknowledgements.clear();
     drops.clear();
     lost_names.clear();
     removed_versions.clear();

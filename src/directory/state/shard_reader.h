@@ -39,6 +39,9 @@ class ShardReader : public EventSource {
   Version GetLatestVersion(std::string_view name) const override;
   std::optional<VersionEvent> FindNextEvent(std::string_view name, std::string_view group,
                                             Version position) const override;
+  std::vector<ParkedVersion> ListParkedVersions() const override {
+    return state_.parked().ListVersions();
+  }
   const Rollback* FindPreparedRollback(std::string_view name) const override {
     const std::optional<Rollback>& rollback =
         state_.runs().GetStream(name).record.prepared_rollback;

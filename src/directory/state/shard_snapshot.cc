@@ -33,6 +33,7 @@ struct SnapshotHeader {
   RunTable::RunIdMap last_deleted_runs;
   Duration recovery_time{};
   Retention::SparedTimeMap spared_times;
+  ParkedVersions::Table parked_versions;
 };
 
 template <typename Row>
@@ -64,7 +65,7 @@ ShardSnapshotSource::ShardSnapshotSource(const ShardState& state, uint64_t* chec
               state.retention_.age_check_time(), state.runs_.streams(), state.catalog_.origins(),
               state.puts_.client_horizons().table(), state.catalog_.reclaimed_names().header(),
               state.recovery_.header(), state.runs_.last_deleted_runs(), state.recovery_time_,
-              state.retention_.spared_times()}))),
+              state.retention_.spared_times(), state.parked_.table()}))),
       outputs_(state.lineage_.outputs()),
       pins_(state.lineage_.pins()),
       names_(state.catalog_.names()),
@@ -182,6 +183,7 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
   state.retention_.RestoreAgeCheckTime(header.age_check_time);
   state.retention_.RestoreSparedTimes(std::move(header.spared_times));
   state.runs_.RestoreStreams(std::move(header.runs), std::move(header.last_deleted_runs));
+  state.parked_.RestoreTable(std::move(header.parked_versions));
   state.catalog_.RestoreOrigins(header.origins);
   state.catalog_.reclaimed_names().RestoreHeader(std::move(header.reclaimed_names));
   return decoder.Finish();

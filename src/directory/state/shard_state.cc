@@ -395,6 +395,8 @@ Result<EmptyReply> ShardState::Apply(const AckRequest& request) {
       FindPublishedName(request.name, request.last_version, request.call_epoch);
   ROSTRUM_RETURN_IF_ERROR(name);
   ROSTRUM_RETURN_IF_ERROR(RecordAcknowledgement(catalog_, counters_, map_, *name, request, rules_));
+  effects_.acknowledgements.push_back(
+      {request.name, request.group, {request.first_version, request.last_version}});
   // An acknowledgement releases a spared version only through until_consumed.
   if (!retention_.spared_times().contains(GetStreamName(request.name)) ||
       !map_.GetStream(request.name).options.until_consumed.empty()) {

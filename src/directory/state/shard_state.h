@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "directory/lineage/state/lineage_machine.h"
+#include "directory/state/parked_versions.h"
 #include "directory/state/put_history.h"
 #include "directory/state/recovery_table.h"
 #include "directory/state/shard_commands.h"
@@ -50,6 +51,7 @@ class ShardState {
   }
   const RunTable& runs() const { return runs_; }
   const Retention& retention() const { return retention_; }
+  const ParkedVersions& parked() const { return parked_; }
   const RecoveryTable& recovery() const { return recovery_; }
 
   // True while a change of a stream has not reached all of its versions.
@@ -64,6 +66,8 @@ class ShardState {
   Result<CommitReply> Apply(const CommitRequest& request);
   Result<EmptyReply> Apply(const AckRequest& request);
   Result<AckBatchRequest::Reply> Apply(const AckBatchRequest& request);
+  Result<EmptyReply> Apply(const ParkVersionRequest& request) { return parked_.Apply(request, map_); }
+  Result<uint64_t> Apply(const RetryParkedRequest& request) { return parked_.Apply(request); }
   Result<EmptyReply> Apply(const RestoreNameRequest& request);
   Result<EmptyReply> Apply(const RetireRequest& request);
   Result<RetireAfterStepRequest::Reply> Apply(const RetireAfterStepRequest& request);
@@ -116,6 +120,7 @@ class ShardState {
   PutHistory puts_{catalog_, rules_};
   RecoveryTable recovery_{map_};
   ClaimLedger claims_;
+  ParkedVersions parked_{catalog_};
   LineageTable lineage_;
   ShardEffects effects_;
   StreamCounters counters_{map_, catalog_};

@@ -5,10 +5,13 @@
 #include <optional>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "protocol/cluster_map.h"
+#include "protocol/parking_messages.h"
 #include "protocol/records.h"
 #include "protocol/run_record.h"
+#include "protocol/version_set.h"
 
 namespace rostrum {
 
@@ -57,6 +60,7 @@ class EventSource {
   // ones.
   virtual std::optional<VersionEvent> FindNextEvent(std::string_view name, std::string_view group,
                                                     Version position) const = 0;
+  virtual std::vector<ParkedVersion> ListParkedVersions() const { return {}; }
   // Returns the rollbacks of `stream` that have retired all their versions, oldest first.
   virtual std::span<const Rollback> ListRollbacks(std::string_view /*stream*/) const { return {}; }
   virtual const Rollback* FindPreparedRollback(std::string_view /*name*/) const { return nullptr; }

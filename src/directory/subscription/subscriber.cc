@@ -15,20 +15,20 @@ constexpr uint64_t kMaxBatchCost = kMiB;
 }  // namespace
 
 Subscriber::Subscriber(EventLoop& loop, const EventSource& source,
-                       PendingRollbacks& pending_rollbacks,
+                       PendingRollbacks& pending_rollbacks, const FailedDeliveries& failures,
                        const RegisterSubscriberRequest& request)
     : loop_(loop),
       source_(source),
       pending_rollbacks_(pending_rollbacks),
+      failures_(failures),
       spec_(request.spec),
       node_(request.node),
       incarnation_(request.incarnation),
       token_{loop.GenerateRandom()},
       registration_sequence_(request.sequence),
-      last_request_{.other_shards_load = request.other_shards_load},
       changed_(loop) {
-  AddPage(request, loop.GetTime());
   for (const std::string& pattern : spec_.patterns) patterns_.AddPattern(pattern, spec_.id);
+  AddPage(request, loop.GetTime());
   if (!spec_.group.empty()) return;
   for (const std::string& pattern : spec_.patterns) existing_names_.AddPattern(pattern);
 }
@@ -50,13 +50,17 @@ void Subscriber::AddPage(const RegisterSubscriberRequest& page, TimePoint now) {
     // The name may have been granted since the first page, but none of its events has been sent.
     Cursor& cursor = GetCursor(name)->second;
     cursor.position = position;
-    const auto delivered = page.delivered_positions.find(name);
-    cursor.min_position =
-        delivered == page.delivered_positions.end() ? position : delivered->second;
     cursor.is_claimed = page.claims.contains(name);
+    may_hold_unclaimed_version_ |= !cursor.is_claimed && position > 0;
   }
   for (const auto& [name, position] : page.skipped_positions) {
     GetCursor(name)->second.skipped_position = position;
+  }
+  // The previous leader may have applied acknowledgements that it did not report.
+  for (const std::string& name : page.held_names) {
+    const std::optional<VersionEvent> event = source_.FindNextEvent(name, spec_.group, 0);
+    const Version floor = event && MatchesName(name) ? event->version - 1 : GetPosition(name);
+    if (floor > 0) pending_acks_.push_back({.name = name, .floor = floor});
   }
   ++page_count_;
   last_request_time_ = now;
@@ -81,10 +85,12 @@ std::optional<VersionEvent> Subscriber::FindNextEvent(std::string_view name) con
   return source_.FindNextEvent(name, spec_.group, GetPosition(name));
 }
 
-std::optional<VersionEvent> Subscriber::FindFirstPendingEvent(std::string_view name) const {
-  const auto cursor = cursors_.find(name);
-  return source_.FindNextEvent(name, spec_.group,
-                               cursor == cursors_.end() ? 0 : cursor->second.min_position);
+bool Subscriber::HoldsUnclaimedVersion(std::string_view name) const {
+  if (!may_hold_unclaimed_version_) return false;
+  const Version position = GetPosition(name);
+  if (position <= GetSkippedPosition(name)) return false;
+  const std::optional<VersionEvent> event = FindFirstUnskippedEvent(name);
+  return event && event->version <= position;
 }
 
 std::optional<Version> Subscriber::FindMissedVersion(std::string_view name) const {
@@ -114,9 +120,9 @@ Subscriber::CursorMap::iterator Subscriber::GetCursor(std::string_view name) {
   return cursor;
 }
 
-void Subscriber::GrantName(std::string_view name, ByteRate rate) {
+void Subscriber::GrantName(std::string_view name, const Grant& grant) {
   const auto cursor = GetCursor(name);
-  cursor->second.rate = rate;
+  cursor->second.grant = grant;
   cursor->second.is_granted = true;
   if (spec_.group.empty()) cursor->second.latest_version = source_.GetLatestVersion(name);
   MarkReady(cursor);
@@ -129,13 +135,9 @@ void Subscriber::RevokeName(std::string_view name) {
   if (cursor->second.is_claimed) RequestRelease(name, kUnconditionalRelease);
 }
 
-void Subscriber::PauseName(std::string_view name) {
-  GetCursor(name)->second.is_granted = false;
-  RequestRelease(name, kReleaseOfEventsOnly);
-}
-
 void Subscriber::RevokeAllNames() {
   ++revocation_count_;
+  may_hold_unclaimed_version_ = true;
   next_revoked_name_ = "";
   NotifyChange();
 }
@@ -164,6 +166,27 @@ void Subscriber::RequestRelease(std::string_view name, Version max_position) {
 bool Subscriber::HasClaim(std::string_view name) const {
   const auto cursor = cursors_.find(name);
   return cursor != cursors_.end() && cursor->second.is_claimed;
+}
+
+void Subscriber::ReportAcknowledgement(AckNotice notice) {
+  if (!HasClaim(notice.name)) return;
+  pending_acks_.push_back(std::move(notice));
+  NotifyChange();
+}
+
+void Subscriber::ReportWithholding(std::string_view name, bool is_withheld) {
+  pending_withholdings_[std::string(name)] = is_withheld;
+  NotifyChange();
+}
+
+void Subscriber::AnnounceVersion(VersionRecord record) {
+  // An announcement is a hint, which the batch's credit does not cover.
+  constexpr size_t kMaxAnnouncementCount = 256;
+  if (record.object.IsInline() || pending_announcements_.size() >= kMaxAnnouncementCount) return;
+  record.metadata.attributes.clear();
+  record.lineage.reset();
+  pending_announcements_.push_back(std::move(record));
+  NotifyChange();
 }
 
 void Subscriber::RemoveDeletedPattern(const std::string& pattern) {
@@ -253,34 +276,46 @@ void Subscriber::MarkIdle(CursorMap::iterator cursor) {
   cursors_.erase(cursor);
 }
 
-std::vector<std::string> Subscriber::AcceptRequest(FetchEventsRequest request, TimePoint now) {
-  std::vector<std::string> released_names;
+Subscriber::RequestEffects Subscriber::AcceptRequest(FetchEventsRequest request, TimePoint now) {
+  RequestEffects effects;
   if (unconfirmed_batch_ && unconfirmed_batch_->number == request.received_batch) {
-    std::map<std::string, Version> releases = std::move(unconfirmed_batch_->releases);
     unconfirmed_batch_.reset();
     for (const auto& [name, position] : request.released_positions) {
       const auto cursor = cursors_.find(name);
       if (cursor == cursors_.end()) continue;
       cursor->second.position = position;
-      cursor->second.min_position = position;
-      if (releases[name] != kReleaseOfEventsOnly) cursor->second.is_claimed = false;
+      cursor->second.is_claimed = false;
       MarkReady(cursor);
-      released_names.push_back(name);
+      effects.released_names.push_back(name);
     }
+  }
+  for (NameChange& change : std::exchange(request.changes, {})) {
+    if (change.number <= change_count_) continue;
+    change_count_ = change.number;
+    if (const auto cursor = cursors_.find(change.name);
+        cursor != cursors_.end() && change.kind == NameChangeKind::kReturn) {
+      cursor->second.position = std::min(cursor->second.position, change.position);
+      MarkReady(cursor);
+    }
+    effects.changes.push_back(std::move(change));
   }
   ResumeDeferredNames();
   last_request_ = std::move(request);
   last_request_time_ = now;
   NotifyChange();
-  return released_names;
+  return effects;
 }
 
 EventBatch Subscriber::CollectBatch() {
-  if (!step_gate_.HasSameRollbacks()) return {.rollbacks = step_gate_.ListNewRollbacks()};
-  existing_names_.VisitNextNames(source_, [this](std::string_view name) { GrantName(name, 0); });
+  EventBatch batch{.change_count = change_count_};
+  if (!CollectNotices(batch)) return batch;
+  if (!step_gate_.HasSameRollbacks()) {
+    batch.rollbacks = step_gate_.ListNewRollbacks();
+    return batch;
+  }
+  existing_names_.VisitNextNames(source_, [this](std::string_view name) { GrantName(name, {}); });
   ContinueRevocation();
   ScanFormerPositions();
-  EventBatch batch;
   uint64_t batch_cost = 0;
   const uint64_t credit = std::min(last_request_.credit_bytes, kMaxBatchCost);
   for (size_t count = 0; count < kMaxNamesPerBatch && !ready_names_.empty() && batch_cost < credit;
@@ -304,6 +339,19 @@ EventBatch Subscriber::CollectBatch() {
   batch.refusal = step_gate_.GetRefusal();
   if (!spec_.group.empty()) CollectFinishedNames(batch);
   return batch;
+}
+
+// A version that was acknowledged as lost can return, so an event must not overtake a notice.
+bool Subscriber::CollectNotices(EventBatch& batch) {
+  while (!pending_acks_.empty() && batch.acknowledgements.size() < kMaxNamesPerBatch) {
+    batch.acknowledgements.push_back(std::move(pending_acks_.front()));
+    pending_acks_.pop_front();
+  }
+  while (!pending_withholdings_.empty() && batch.withheld_names.size() < kMaxNamesPerBatch) {
+    batch.withheld_names.insert(pending_withholdings_.extract(pending_withholdings_.begin()));
+  }
+  batch.upcoming_versions = std::exchange(pending_announcements_, {});
+  return pending_acks_.empty();
 }
 
 // Each event adds at most one cursor, so inspecting two keeps the finished ones in the minority.
@@ -331,13 +379,18 @@ bool Subscriber::CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost,
     CollectDeletedVersions(cursor, batch_cost, batch);
     return true;
   }
+  if (!state.is_claimed && HoldsUnclaimedVersion(name)) CollectHeldEvents(cursor, batch_cost, batch);
   // An equal share of the credit makes a lagging subscriber advance on all of its names together.
   const size_t name_count = ready_names_.size() + deferred_names_.size() + 1;
   const uint64_t share =
       std::clamp<uint64_t>(last_request_.credit_bytes / name_count, 1, kNameWindowBytes);
   for (const uint64_t cost_limit = batch_cost + share; batch_cost < cost_limit;) {
     std::optional<VersionEvent> event = source_.FindNextEvent(name, spec_.group, state.position);
-    if (!event) return true;
+    if (!event || event->version > state.grant.max_version ||
+        failures_.IsParked(spec_.group, name, *event)) {
+      return true;
+    }
+    event->last_version = std::min(event->last_version, state.grant.max_version);
     const std::optional<int64_t> step = event->record ? event->record->metadata.step : std::nullopt;
     if (step && !pending_rollbacks_.AdmitVersion(name, *step)) {
       awaits_rollback_ = true;
@@ -346,13 +399,38 @@ bool Subscriber::CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost,
     if (!step_gate_.AdmitEvent(*event, batch)) return true;
     state.position = event->last_version;
     if (event->is_returned) state.returned_position = state.position;
-    state.is_claimed = state.rate != 0;
+    state.is_claimed = state.grant.rate != 0;
     batch.events.push_back({event->kind, name, event->version, event->last_version,
-                            std::move(event->record), state.rate, step,
-                            source_.GetAppliedMap().epoch});
+                            std::move(event->record), state.grant.rate, step,
+                            source_.GetAppliedMap().epoch, state.grant.producer,
+                            state.grant.move_count,
+                            failures_.GetDeliveryCount(spec_.group, name, event->version) + 1});
     batch_cost += batch.events.back().GetCost();
   }
   return state.position >= source_.GetLatestVersion(name);
+}
+
+// The node needs these for the member's `max_in_flight` and `ack_timeout`.
+void Subscriber::CollectHeldEvents(CursorMap::iterator cursor, uint64_t& batch_cost,
+                                   EventBatch& batch) {
+  constexpr int kMaxHeldEventCount = 16;
+  auto& [name, state] = *cursor;
+  Version position = state.skipped_position;
+  for (int count = 0; count < kMaxHeldEventCount; ++count) {
+    const std::optional<VersionEvent> event = source_.FindNextEvent(name, spec_.group, position);
+    if (!event || event->version > state.position) return;
+    position = std::min(event->last_version, state.position);
+    if (event->is_returned) continue;
+    state.is_claimed = true;
+    batch.held_events.push_back(
+        {.kind = event->kind,
+         .name = name,
+         .version = event->version,
+         .last_version = position,
+         .rate = state.grant.rate,
+         .delivery_count = failures_.GetDeliveryCount(spec_.group, name, event->version) + 1});
+    batch_cost += batch.held_events.back().GetCost();
+  }
 }
 
 // The source may already have the name of the stream's successor.
@@ -374,8 +452,9 @@ bool Subscriber::HasUpdate(const EventBatch& batch) const {
          !batch.upcoming_versions.empty() || batch.refusal.code() != last_summary_.refusal.code() ||
          batch.progress != last_summary_.progress ||
          batch.holds_unacknowledged != last_summary_.holds_unacknowledged ||
-         IsSignificantChange(last_summary_.shard_load, batch.shard_load,
-                             batch.shard_load + last_request_.other_shards_load);
+         !batch.acknowledgements.empty() || !batch.withheld_names.empty() ||
+         !batch.held_events.empty() || batch.change_count != last_summary_.change_count ||
+         IsSignificantChange(last_summary_.shard_load, batch.shard_load, batch.shard_load);
 }
 
 void Subscriber::RetainBatch(EventBatch batch) {
@@ -384,7 +463,8 @@ void Subscriber::RetainBatch(EventBatch batch) {
                    .shard_load = batch.shard_load,
                    .progress = batch.progress,
                    .holds_unacknowledged = batch.holds_unacknowledged,
-                   .refusal = batch.refusal};
+                   .refusal = batch.refusal,
+ .change_count = batch.change_count};
   unconfirmed_batch_ = std::move(batch);
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <limits>
 #include <list>
 #include <map>
 #include <optional>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "base/notifier.h"
+#include "directory/subscription/failed_deliveries.h"
 #include "directory/subscription/name_scanner.h"
 #include "directory/subscription/pattern_index.h"
 #include "directory/subscription/pending_rollbacks.h"
@@ -26,8 +28,22 @@ class Subscriber {
  public:
   struct FormerPositions;
 
+  // What a group member's events of one name carry, and where they end.
+  struct Grant {
+    ByteRate rate = 0;
+    NodeId producer{};
+    uint32_t move_count = 0;
+    Version max_version = std::numeric_limits<Version>::max();
+  };
+
+  // What is new in a request.
+  struct RequestEffects {
+    std::vector<std::string> released_names;
+    std::vector<NameChange> changes;
+  };
+
   Subscriber(EventLoop& loop, const EventSource& source, PendingRollbacks& pending_rollbacks,
-             const RegisterSubscriberRequest& request);
+             const FailedDeliveries& failures, const RegisterSubscriberRequest& request);
   Subscriber(const Subscriber&) = delete;
   Subscriber& operator=(const Subscriber&) = delete;
   ~Subscriber();
@@ -39,6 +55,7 @@ class Subscriber {
   uint64_t registration_sequence() const { return registration_sequence_; }
   const FetchEventsRequest& last_request() const { return last_request_; }
   TimePoint last_request_time() const { return last_request_time_; }
+  uint32_t weight() const { return std::max(last_request_.weight, 1U); }
   uint64_t page_count() const { return page_count_; }
 
   // Stores the positions and claims of the registration's next page.
@@ -55,24 +72,25 @@ class Subscriber {
   std::optional<VersionEvent> FindFirstUnskippedEvent(std::string_view name) const {
     return source_.FindNextEvent(name, spec_.group, GetSkippedPosition(name));
   }
-  // Like FindNextEvent, but also considers the events that have been sent, but that the client may
-  // not have received.
-  std::optional<VersionEvent> FindFirstPendingEvent(std::string_view name) const;
+  // True if the client has received an unacknowledged version of `name` that it has not claimed.
+  bool HoldsUnclaimedVersion(std::string_view name) const;
   // Returns the first version that has returned behind the subscriber's position, unless the
   // subscriber may still be processing a version of `name`.
   std::optional<Version> FindMissedVersion(std::string_view name) const;
 
-  // Sends the new events of `name`. `rate` is 0 outside a group.
-  void GrantName(std::string_view name, ByteRate rate);
+  // Sends the new events of `name`.
+  void GrantName(std::string_view name, const Grant& grant);
   // Stops sending the events of `name`, and has the node discard those that it has queued.
   void RevokeName(std::string_view name);
   void RevokeAllNames();
-  // Like RevokeName, but the node keeps its claim. Each call makes it send a new request.
-  void PauseName(std::string_view name);
   // Has the node discard them only if its client has received no version above `max_position`.
   void RequestRelease(std::string_view name, Version max_position);
   // True if the node has been sent an event of `name` since it last released the name.
   bool HasClaim(std::string_view name) const;
+  // These three add to the next batch.
+  void ReportAcknowledgement(AckNotice notice);
+  void ReportWithholding(std::string_view name, bool is_withheld);
+  void AnnounceVersion(VersionRecord record);
 
   // Outside a group: reports the undelivered versions of `pattern` as retired, and then ignores it.
   void RemoveDeletedPattern(const std::string& pattern);
@@ -84,8 +102,7 @@ class Subscriber {
   void OnRunRecordApplied(std::string_view stream);
   void OnPendingRollbackEnded();
 
-  // Returns the names that the node has released since the previous request.
-  std::vector<std::string> AcceptRequest(FetchEventsRequest request, TimePoint now);
+  RequestEffects AcceptRequest(FetchEventsRequest request, TimePoint now);
   // The last batch, until a request confirms that it arrived.
   const std::optional<EventBatch>& unconfirmed_batch() const { return unconfirmed_batch_; }
   // Collects the events and releases that the last request has credit for.
@@ -95,7 +112,7 @@ class Subscriber {
   bool HasReadyNames() const {
     return !ready_names_.empty() || !deferred_names_.empty() || next_revoked_name_ ||
            !existing_names_.IsFinished() || !former_positions_.empty() ||
-           step_gate_.IsHoldingEvents();
+           !pending_acks_.empty() || step_gate_.IsHoldingEvents();
   }
   // True if CollectBatch stopped at its work limit.
   bool CanCollectMore() const {
@@ -113,11 +130,10 @@ class Subscriber {
  private:
   struct Cursor {
     Version position = 0;
-    Version min_position = 0;       // The client is known to have received or skipped this version.
     Version returned_position = 0;  // Of the last returned version that has been sent.
     Version skipped_position = 0;
     Version latest_version = 0;  // At the last grant, outside a group. It outlasts a deletion.
-    ByteRate rate = 0;
+    Grant grant;
     bool is_granted = false;
     bool is_claimed = false;
     bool is_ready = false;          // The name is in `ready_names_` or `deferred_names_`.
@@ -140,11 +156,15 @@ class Subscriber {
   void MarkIdle(CursorMap::iterator cursor);
   // Returns true if the name has no further event.
   bool CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost, EventBatch& batch);
+  void CollectHeldEvents(CursorMap::iterator cursor, uint64_t& batch_cost, EventBatch& batch);
+  // Returns false if acknowledgements remain for the next batch.
+  bool CollectNotices(EventBatch& batch);
   void CollectDeletedVersions(CursorMap::iterator cursor, uint64_t& batch_cost, EventBatch& batch);
 
   EventLoop& loop_;
   const EventSource& source_;
   PendingRollbacks& pending_rollbacks_;
+  const FailedDeliveries& failures_;
   SubscriptionSpec spec_;
   PatternIndex patterns_;
   NodeId node_;
@@ -153,6 +173,7 @@ class Subscriber {
   uint64_t registration_sequence_;
   uint64_t page_count_ = 0;
   bool has_deleted_pattern_ = false;
+  bool may_hold_unclaimed_version_ = false;
   StepGate step_gate_{source_, spec_};
 
   NameScanner existing_names_;  // Outside a group, the names that have not been granted yet.
@@ -168,6 +189,10 @@ class Subscriber {
   std::vector<CursorMap::iterator> deferred_names_;  // Ready again with the next request.
   bool awaits_rollback_ = false;                     // A pending rollback has deferred a name.
   std::map<std::string, Version> pending_releases_;
+  std::deque<AckNotice> pending_acks_;
+  std::map<std::string, bool> pending_withholdings_;
+  std::vector<VersionRecord> pending_announcements_;
+  uint64_t change_count_ = 0;
 
   FetchEventsRequest last_request_;
   TimePoint last_request_time_;

@@ -20,15 +20,17 @@ std::strong_ordering CompareRegistrations(const RegisterSubscriberRequest& reque
 }  // namespace
 
 SubscriberTable::SubscriberTable(EventLoop& loop, ClusterView& view, const EventSource& source,
-                                 GroupId shard)
+                                 GroupId shard, std::function<void(ParkVersionRequest)> log_parking)
     : loop_(loop),
       view_(view),
       source_(source),
       shard_(shard),
       pending_rollbacks_(loop, source, view.settings().failure_timeout / 4, [this] {
         for (auto& [id, subscriber] : subscribers_) subscriber.OnPendingRollbackEnded();
-      }) {
+      }),
+      log_parking_(std::move(log_parking)) {
   StartClaimPeriod();
+  if (failures_.HasParkedVersions()) parking_monitor_.Spawn(MonitorParkedVersions());
 }
 
 Duration SubscriberTable::GetLease() const { return view_.settings().failure_timeout * 3 / 2; }
@@ -58,21 +60,91 @@ bool SubscriberTable::IsClosed(std::string_view pattern) const {
   return source_.GetAppliedMap().GetStream(pattern).state == StreamState::kClosed;
 }
 
-void SubscriberTable::OnVersionCommitted(std::string_view name, uint64_t size, NodeId producer) {
-  for (const SubscriptionId id : ungrouped_patterns_.FindMatches(name)) {
-    subscribers_.at(id).GrantName(name, 0);
+void SubscriberTable::OnVersionCommitted(const ObjectDescriptor& object, NodeId producer) {
+  for (const SubscriptionId id : ungrouped_patterns_.FindMatches(object.name)) {
+    subscribers_.at(id).GrantName(object.name, {});
   }
-  for (auto& [group_name, group] : groups_) group.OnVersionCommitted(name, size, producer);
+  for (auto& [group_name, group] : groups_) group.OnVersionCommitted(object, producer);
 }
 
-void SubscriberTable::OnAcknowledged(std::string_view name, std::string_view group) {
+void SubscriberTable::OnAcknowledged(std::string_view name, std::string_view group,
+                                     VersionRange range) {
+  const bool was_parked = failures_.ForgetVersions(group, name, range);
   const auto entry = groups_.find(group);
   if (entry == groups_.end()) return;
-  if (entry->second.OnAcknowledged(name) && IsClosed(name)) entry->second.NotifyMembers();
+  if (entry->second.OnAcknowledged(name, range) && IsClosed(name)) entry->second.NotifyMembers();
+  if (was_parked) NotifyBacklogChange(group, name);
 }
 
 void SubscriberTable::OnVersionReturned(std::string_view name) {
-  for (auto& [group_name, group] : groups_) group.OnVersionReturned(name);
+  for (auto& [group_name, group] : groups_) group.OnBacklogChanged(name);
+}
+
+void SubscriberTable::RecordFailures(const SubscriptionSpec& spec,
+                                     const std::vector<FailedDelivery>& failures) {
+  for (const FailedDelivery& failure : failures) {
+    const ParkedVersion version{spec.group, failure.name, failure.version, failure.delivery_count};
+    if (IsDeletedFor(spec, failure.name) ||
+        !failures_.RecordFailure(version, /*is_parked=*/false)) {
+      continue;
+    }
+    if (failure.may_park && spec.max_deliveries > 0 &&
+        failure.delivery_count >= spec.max_deliveries) {
+      ParkVersion(version);
+      if (log_parking_) log_parking_({shard_, version, source_.GetAppliedMap().epoch});
+    }
+  }
+}
+
+void SubscriberTable::OnVersionParked(const ParkVersionRequest& request) {
+  if (source_.GetAppliedMap().MayBeDeletedAfter(request.parked.name, request.call_epoch)) return;
+  ParkVersion(request.parked);
+}
+
+void SubscriberTable::ParkVersion(const ParkedVersion& parked) {
+  if (!failures_.RecordFailure(parked, /*is_parked=*/true)) return;
+  NotifyBacklogChange(parked.group, parked.name);
+  if (parking_monitor_.GetTaskCount() == 0) parking_monitor_.Spawn(MonitorParkedVersions());
+}
+
+void SubscriberTable::OnParkedVersionsRetried(const RetryParkedRequest& request) {
+  for (const ParkedVersion& parked : failures_.ListParkedVersions(request.group)) {
+    if (request.name.empty() || parked.name == request.name) ReleaseParkedVersion(parked);
+  }
+}
+
+void SubscriberTable::ReleaseParkedVersion(const ParkedVersion& parked) {
+  failures_.ForgetVersions(parked.group, parked.name, {parked.version, parked.version});
+  NotifyBacklogChange(parked.group, parked.name);
+}
+
+void SubscriberTable::NotifyBacklogChange(std::string_view group, std::string_view name) {
+  const auto entry = groups_.find(group);
+  if (entry == groups_.end()) return;
+  entry->second.OnBacklogChanged(name);
+  if (IsClosed(name)) entry->second.NotifyMembers();
+}
+
+Task<> SubscriberTable::MonitorParkedVersions() {
+  while (failures_.HasParkedVersions()) {
+    co_await Sleep(loop_, view_.settings().GetSuspicionTimeout());
+    for (const ParkedVersion& parked : failures_.FindLapsedVersions()) ReleaseParkedVersion(parked);
+  }
+}
+
+std::vector<std::string> SubscriberTable::ListProblems() {
+  const std::vector<ParkedVersion> versions = failures_.ListParkedVersions("");
+  std::vector<std::string> problems;
+  for (auto first = versions.begin(); first != versions.end();) {
+    const auto end = std::ranges::upper_bound(versions, first->group, {}, &ParkedVersion::group);
+    problems.push_back(fmt::format(
+        "group {:?} has parked version {} of {:?} after {} deliveries{}; run `rostrum group retry` "
+        "or `rostrum ack`",
+        first->group, first->version, first->name, first->delivery_count,
+        end - first > 1 ? fmt::format(", and {} more versions", end - first - 1) : ""));
+    first = end;
+  }
+  return problems;
 }
 
 // The subscriber stays registered, because only its cursors still know the undelivered versions.
@@ -89,6 +161,7 @@ void SubscriberTable::RemoveDeletedPatterns(Subscriber& subscriber) {
 }
 
 void SubscriberTable::OnMapApplied() {
+  failures_.ForgetDeletedStreams();
   for (auto entry = subscribers_.begin(); entry != subscribers_.end();) {
     const SubscriptionSpec& spec = entry->second.spec();
     if (spec.group.empty()) RemoveDeletedPatterns(entry->second);
@@ -96,7 +169,7 @@ void SubscriberTable::OnMapApplied() {
     if (std::ranges::any_of(spec.patterns, is_deleted)) {
       // The node registers again, which drops the deleted stream's patterns.
       StartClaimPeriod();
-      SubscriberGroup* group = FindGroup(entry->second);
+      GroupDispatcher* group = FindGroup(entry->second);
       if (group != nullptr && !std::ranges::all_of(spec.patterns, is_deleted)) {
         group->RestartClaimPeriod(view_.settings().GetSuspicionTimeout());
       }
@@ -125,6 +198,20 @@ std::set<NodeId> SubscriberTable::ListSubscriberNodes() const {
 
 std::vector<NodeId> SubscriberTable::FindConsumers(std::string_view name, uint64_t size,
                                                    NodeId producer) {
+  return FindPlannedConsumers({shard_, std::string(name), size, producer}, {});
+}
+
+std::vector<PlanVersionRequest> SubscriberTable::PreparePlans(const FindConsumersRequest& request) {
+  std::vector<PlanVersionRequest> plans;
+  for (auto& [group_name, group] : groups_) {
+    if (auto plan = group.PreparePlan(request)) plans.push_back(std::move(*plan));
+  }
+  return plans;
+}
+
+std::vector<NodeId> SubscriberTable::FindPlannedConsumers(
+    const FindConsumersRequest& request,
+    const std::map<std::string, SubscriptionId>& advised_members) {
   std::vector<NodeId> nodes;
   const auto add_node = [&](NodeId node) {
     if (nodes.size() < kMaxConsumerHintCount && std::ranges::count(nodes, node) == 0 &&
@@ -133,9 +220,12 @@ std::vector<NodeId> SubscriberTable::FindConsumers(std::string_view name, uint64
     }
   };
   for (auto& [group_name, group] : groups_) {
-    if (const auto node = group.FindConsumer(name, size, producer)) add_node(*node);
+    const auto advice = advised_members.find(group_name);
+    const std::optional<NodeId> node = group.FindConsumer(
+        request, advice == advised_members.end() ? std::nullopt : std::optional(advice->second));
+    if (node) add_node(*node);
   }
-  for (const SubscriptionId id : ungrouped_patterns_.FindMatches(name)) {
+  for (const SubscriptionId id : ungrouped_patterns_.FindMatches(request.name)) {
     add_node(subscribers_.at(id).node());
   }
   return nodes;
@@ -173,7 +263,7 @@ Result<SubscriberToken> SubscriberTable::RegisterSubscriber(RegisterSubscriberRe
                      pattern);
   }
   Subscriber& subscriber =
-      subscribers_.try_emplace(spec.id, loop_, source_, pending_rollbacks_, request).first->second;
+      subscribers_.try_emplace(spec.id, loop_, source_, pending_rollbacks_, failures_, request).first->second;
   subscriber.InheritFormerPositions(std::move(former_positions));
   if (spec.group.empty()) {
     for (const std::string& pattern : spec.patterns) {
@@ -203,7 +293,9 @@ Result<SubscriberToken> SubscriberTable::ContinueRegistration(
   return subscriber.token();
 }
 
-void SubscriberTable::UnregisterSubscriber(SubscriptionId id, uint32_t attempt) {
+void SubscriberTable::UnregisterSubscriber(const UnregisterSubscriberNotice& notice) {
+  const SubscriptionId id = notice.subscription;
+  const uint32_t attempt = notice.attempt;
   while (!closed_attempt_expiries_.empty() &&
          loop_.HasPassed(closed_attempt_expiries_.front().first)) {
     closed_attempts_.erase(closed_attempt_expiries_.front().second);
@@ -215,6 +307,7 @@ void SubscriberTable::UnregisterSubscriber(SubscriptionId id, uint32_t attempt) 
 
   const auto entry = subscribers_.find(id);
   if (entry != subscribers_.end() && entry->second.spec().attempt <= attempt) {
+    RecordFailures(entry->second.spec(), notice.failures);
     RemoveSubscriber(entry);
   }
 }
@@ -229,7 +322,7 @@ SubscriberTable::SubscriberMap::iterator SubscriberTable::RemoveSubscriber(
   return subscribers_.erase(entry);
 }
 
-SubscriberGroup* SubscriberTable::FindGroup(const Subscriber& subscriber) {
+GroupDispatcher* SubscriberTable::FindGroup(const Subscriber& subscriber) {
   const auto entry = groups_.find(subscriber.spec().group);
   return entry != groups_.end() && entry->second.HasMember(subscriber) ? &entry->second : nullptr;
 }
@@ -238,14 +331,14 @@ void SubscriberTable::JoinGroup(Subscriber& subscriber) {
   const std::string& name = subscriber.spec().group;
   if (name.empty() || FindGroup(subscriber) != nullptr) return;
   const TimePoint claim_deadline = ComputeClaimDeadline();
-  const auto entry = groups_.try_emplace(name, loop_, source_, shard_, name, claim_deadline).first;
+  const auto entry = groups_.try_emplace(name, loop_, source_, failures_, name, claim_deadline).first;
   entry->second.ExtendClaimPeriod(loop_.GetTimeUntil(claim_deadline));
   entry->second.AddMember(subscriber);
   subscriber.NotifyChange();
 }
 
 void SubscriberTable::ClaimNames(Subscriber& subscriber, const RegisterSubscriberRequest& page) {
-  SubscriberGroup* group = FindGroup(subscriber);
+  GroupDispatcher* group = FindGroup(subscriber);
   const bool may_have_next_page = page.positions.size() == kMaxNamesPerRegistrationPage;
   // A member also registers again after a rollback, when the claim period has long passed.
   if (group != nullptr && may_have_next_page) {
@@ -262,7 +355,7 @@ void SubscriberTable::ClaimNames(Subscriber& subscriber, const RegisterSubscribe
 }
 
 void SubscriberTable::LeaveGroup(Subscriber& subscriber) {
-  SubscriberGroup* group = FindGroup(subscriber);
+  GroupDispatcher* group = FindGroup(subscriber);
   if (group == nullptr) return;
   group->RemoveMember(subscriber);
   if (group->IsEmpty()) groups_.erase(subscriber.spec().group);
@@ -310,22 +403,14 @@ Result<Subscriber*> SubscriberTable::FindRequester(const FetchEventsRequest& req
 
 void SubscriberTable::AcceptRequest(Subscriber& subscriber, const FetchEventsRequest& request) {
   const FetchEventsRequest& previous = subscriber.last_request();
-  const bool has_load_changed = previous.other_shards_load != request.other_shards_load;
   const bool has_begun_awaiting_end = !previous.is_awaiting_end && request.is_awaiting_end;
-  const bool is_confirmation = subscriber.unconfirmed_batch() &&
-                               subscriber.unconfirmed_batch()->number == request.received_batch;
-  const std::vector<std::string> released_names =
-      subscriber.AcceptRequest(request, loop_.GetTime());
-  SubscriberGroup* group = FindGroup(subscriber);
+  const Subscriber::RequestEffects effects = subscriber.AcceptRequest(request, loop_.GetTime());
+  for (const NameChange& change : effects.changes) RecordFailures(subscriber.spec(), change.failures);
+  GroupDispatcher* group = FindGroup(subscriber);
   if (group == nullptr) return;
-  for (const std::string& name : released_names) group->OnNameReleased(name);
-  if (is_confirmation) {
-    for (const auto& [name, position] : request.retained_positions) {
-      group->OnReleaseRefused(subscriber, name, position);
-    }
-  }
+  for (const std::string& name : effects.released_names) group->OnNameReleased(name);
+  for (const NameChange& change : effects.changes) group->OnNameChanged(subscriber, change);
   if (request.has_ended) group->OnMemberEnded(subscriber);
-  if (has_load_changed) group->ScheduleRebalancing();
   if (has_begun_awaiting_end) group->NotifyMembers();
 }
 
@@ -337,8 +422,9 @@ std::optional<EventBatch> SubscriberTable::BuildBatch(Subscriber& subscriber, bo
                           std::ranges::all_of(spec.patterns, [&](std::string_view pattern) {
                             return IsClosed(pattern);
                           });
-  if (const SubscriberGroup* group = FindGroup(subscriber)) {
+  if (const GroupDispatcher* group = FindGroup(subscriber)) {
     batch.shard_load = group->GetShardLoad(subscriber);
+    batch.name_count = group->GetNameCount(subscriber);
     if (is_drained) {
       batch.holds_unacknowledged = group->HoldsUnacknowledged(subscriber);
       batch.progress =

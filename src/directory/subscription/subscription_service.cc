@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "cluster/leader_client.h"
+#include "directory/subscription/group_assigner.h"
 #include "directory/subscription/subscriber_table.h"
 #include "protocol/names.h"
 #include "protocol/subscription_messages.h"
@@ -12,15 +14,20 @@
 namespace rostrum {
 namespace {
 
-// A SubscriberTable that is listed in `registry` while it exists.
+// A SubscriberTable, and the assigners of the groups whose names hash to its shard. It is listed in
+// `registry` while it exists.
 class ServedShard final : public SubscriberTable {
  public:
   using Registry = std::map<GroupId, ServedShard*>;
 
   ServedShard(Registry& registry, EventLoop& loop, ClusterView& view, const EventSource& source,
-              GroupId shard, raft::Group& group)
-      : SubscriberTable(loop, view, source, shard),
+              GroupId shard, raft::Group& group, const GroupTunables& tunables,
+              std::function<void(ParkVersionRequest)> log_parking)
+      : SubscriberTable(loop, view, source, shard, std::move(log_parking)),
         registry_(registry),
+        loop_(loop),
+        view_(view),
+        tunables_(tunables),
         group_(group),
         leadership_epoch_(std::max(view.map().epoch, Epoch{1})),
         state_changed_(loop) {
@@ -49,30 +56,74 @@ class ServedShard final : public SubscriberTable {
     if (std::exchange(is_open_, is_open) != is_open) state_changed_.NotifyAll();
   }
 
+  std::vector<std::string> ListProblems() override {
+    std::vector<std::string> problems = SubscriberTable::ListProblems();
+    for (auto& [group, assigner] : assigners_) {
+      std::ranges::move(assigner.ListProblems(), std::back_inserter(problems));
+    }
+    return problems;
+  }
+
+  GroupAssigner* FindAssigner(const std::string& group) {
+    const auto entry = assigners_.find(group);
+    return entry == assigners_.end() ? nullptr : &entry->second;
+  }
+  GroupAssigner& GetAssigner(const std::string& group) {
+    const auto entry = assigners_.try_emplace(group, loop_, view_, tunables_, group).first;
+    if (sweeper_.GetTaskCount() == 0) sweeper_.Spawn(SweepAssigners());
+    return entry->second;
+  }
+
  private:
+  Task<> SweepAssigners() {
+    while (!assigners_.empty()) {
+      co_await Sleep(loop_, tunables_.idle_report_interval);
+      for (auto& [group, assigner] : assigners_) assigner.RemoveExpiredEntries();
+      std::erase_if(assigners_, [](const auto& entry) { return entry.second.IsEmpty(); });
+    }
+  }
+
   Registry& registry_;
+  EventLoop& loop_;
+  const ClusterView& view_;
+  const GroupTunables& tunables_;
   raft::Group& group_;
   Epoch leadership_epoch_;  // Of the node's map when it began to lead.
   bool is_open_ = true;
   Notifier state_changed_;
+  std::map<std::string, GroupAssigner> assigners_;
+  TaskGroup sweeper_;
 };
 
 // Leadership can end during any suspension, so each handler looks up its shard again after one.
 class SubscriptionServiceImpl final : public SubscriptionService {
  public:
-  SubscriptionServiceImpl(Rpc& rpc, ClusterView& view)
-      : loop_(rpc.loop()), view_(view), handlers_(rpc.dispatcher()) {
+  SubscriptionServiceImpl(Rpc& rpc, ClusterView& view, const GroupTunables& tunables)
+      : loop_(rpc.loop()),
+        view_(view),
+        tunables_(tunables),
+        leaders_(rpc, view),
+        handlers_(rpc.dispatcher()) {
+    ROSTRUM_CHECK(tunables.Validate().ok());
     handlers_.Register(this, &SubscriptionServiceImpl::ResolveStart);
     handlers_.Register(this, &SubscriptionServiceImpl::FindUndeletedStreams);
     handlers_.Register(this, &SubscriptionServiceImpl::RegisterSubscriber);
     handlers_.Register(this, &SubscriptionServiceImpl::UnregisterSubscriber);
     handlers_.Register(this, &SubscriptionServiceImpl::FetchEvents);
     handlers_.Register(this, &SubscriptionServiceImpl::FindConsumers);
+    handlers_.Register(this, &SubscriptionServiceImpl::IsAcknowledged);
+    handlers_.Register(this, &SubscriptionServiceImpl::ReportMember);
+    handlers_.Register(this, &SubscriptionServiceImpl::RemoveMember);
+    handlers_.Register(this, &SubscriptionServiceImpl::PlanVersion);
+    handlers_.Register(this, &SubscriptionServiceImpl::DescribeGroup);
+    handlers_.Register(this, &SubscriptionServiceImpl::EvictMember);
   }
 
   std::unique_ptr<ShardSubscriptions> ServeShard(GroupId shard, const EventSource& source,
                                                  raft::Group& group) override {
-    return std::make_unique<ServedShard>(shards_, loop_, view_, source, shard, group);
+    return std::make_unique<ServedShard>(
+        shards_, loop_, view_, source, shard, group, tunables_,
+        [this](ParkVersionRequest request) { tasks_.Spawn(LogParking(std::move(request))); });
   }
 
  private:
@@ -155,7 +206,7 @@ class SubscriptionServiceImpl final : public SubscriptionService {
 
   void UnregisterSubscriber(const UnregisterSubscriberNotice& notice) {
     const Result<ServedShard*> shard = FindShard(notice.shard);
-    if (shard.ok()) (*shard)->UnregisterSubscriber(notice.subscription, notice.attempt);
+    if (shard.ok()) (*shard)->UnregisterSubscriber(notice);
   }
 
   Task<Result<EventBatch>> FetchEvents(FetchEventsRequest request) {
@@ -175,22 +226,108 @@ class SubscriptionServiceImpl final : public SubscriptionService {
     }
   }
 
-  Result<std::vector<NodeId>> FindConsumers(const FindConsumersRequest& request) {
+  Task<Result<std::vector<NodeId>>> FindConsumers(FindConsumersRequest request) {
+    Result<ServedShard*> shard = FindShard(request.shard);
+    ROSTRUM_CO_RETURN_IF_ERROR(shard);
+    const std::vector<PlanVersionRequest> plans = (*shard)->PreparePlans(request);
+    const TimePoint deadline =
+        loop_.MakeDeadline(std::min(request.timeout / 2, tunables_.plan_timeout));
+    std::vector<Task<Result<PlanVersionRequest::Reply>>> calls;
+    calls.reserve(plans.size());
+    for (const PlanVersionRequest& plan : plans) {
+      calls.push_back(leaders_.Call(plan.shard, plan, deadline));
+    }
+    const auto replies = co_await RunAll(loop_, std::move(calls));
+    std::map<std::string, SubscriptionId> advised_members;
+    for (size_t index = 0; index < plans.size(); ++index) {
+      if (!replies[index].ok()) continue;
+      if (const auto member = *replies[index]) advised_members[plans[index].group] = *member;
+    }
+    shard = FindShard(request.shard);
+    ROSTRUM_CO_RETURN_IF_ERROR(shard);
+    co_return (*shard)->FindPlannedConsumers(request, advised_members);
+  }
+
+  Task<Result<bool>> IsAcknowledged(IsAcknowledgedRequest request) {
+    const Result<ServedShard*> shard =
+        co_await FindShardAfterReadBarrier(request.shard, request.call_epoch);
+    ROSTRUM_CO_RETURN_IF_ERROR(shard);
+    const EventSource& source = (*shard)->source();
+    if (request.version == 0 || request.version > source.GetLatestVersion(request.name) ||
+        source.GetAppliedMap().MayBeDeletedAfter(request.name, request.call_epoch)) {
+      co_return false;
+    }
+    const auto event = source.FindNextEvent(request.name, request.group, request.version - 1);
+    co_return !event || event->version > request.version;
+  }
+
+  // Beyond the log's limit, or without a leader, the version stays parked only for this term.
+  Task<> LogParking(ParkVersionRequest request) {
+    const TimePoint deadline = loop_.MakeDeadline(view_.settings().failure_timeout);
+    std::ignore = co_await leaders_.Call(request.shard, request, deadline);
+  }
+
+  Result<MemberAdvice> ReportMember(ReportMemberRequest request) {
     const Result<ServedShard*> shard = FindShard(request.shard);
     ROSTRUM_RETURN_IF_ERROR(shard);
-    return (*shard)->FindConsumers(request.name, request.size, request.producer);
+    GroupAssigner& assigner = (*shard)->GetAssigner(request.group);
+    return assigner.AcceptReport(std::move(request));
+  }
+
+  void RemoveMember(const RemoveMemberNotice& notice) {
+    const Result<ServedShard*> shard = FindShard(notice.shard);
+    GroupAssigner* assigner = shard.ok() ? (*shard)->FindAssigner(notice.group) : nullptr;
+    if (assigner != nullptr) assigner->RemoveMember(notice.member, notice.attempt);
+  }
+
+  Result<PlanVersionRequest::Reply> PlanVersion(const PlanVersionRequest& request) {
+    const Result<ServedShard*> shard = FindShard(request.shard);
+    ROSTRUM_RETURN_IF_ERROR(shard);
+    GroupAssigner* assigner = (*shard)->FindAssigner(request.group);
+    return assigner == nullptr ? std::nullopt : assigner->PlanVersion(request);
+  }
+
+  Result<GroupDescription> DescribeGroup(const DescribeGroupRequest& request) {
+    constexpr size_t kMaxListedVersionCount = 256;
+    const Result<ServedShard*> shard = FindShard(request.shard);
+    ROSTRUM_RETURN_IF_ERROR(shard);
+    GroupDescription description{.parked_versions =
+                                     (*shard)->failures().ListParkedVersions(request.group)};
+    description.parked_count = description.parked_versions.size();
+    description.parked_versions.resize(std::min(description.parked_count, kMaxListedVersionCount));
+    if (GroupAssigner* assigner = (*shard)->FindAssigner(request.group)) {
+      description.members = assigner->ListMembers();
+    }
+    return description;
+  }
+
+  Task<Result<EmptyReply>> EvictMember(EvictMemberRequest request) {
+    for (bool has_begun = false;; has_begun = true) {
+      const Result<ServedShard*> shard = FindShard(request.shard);
+      ROSTRUM_CO_RETURN_IF_ERROR(shard);
+      GroupAssigner* assigner = (*shard)->FindAssigner(request.group);
+      if (!has_begun && (assigner == nullptr || !assigner->BeginEviction(request.member))) {
+        co_return MakeError(ErrorCode::kNotFound, "group {:?} has no member {:016x}", request.group,
+                            ToInteger(request.member));
+      }
+      if (assigner == nullptr || !assigner->IsEvicting(request.member)) co_return EmptyReply{};
+      co_await Sleep(loop_, tunables_.min_report_interval);
+    }
   }
 
   EventLoop& loop_;
   ClusterView& view_;
+  const GroupTunables tunables_;
+  LeaderClient leaders_;
   ServedShard::Registry shards_;
+  TaskGroup tasks_;
   RpcHandlers handlers_;
 };
 
 }  // namespace
 
-std::unique_ptr<SubscriptionService> SubscriptionService::Create(Rpc& rpc, ClusterView& view) {
-  return std::make_unique<SubscriptionServiceImpl>(rpc, view);
+std::unique_ptr<SubscriptionService> SubscriptionService::Create(Rpc& rpc, ClusterView& view, const GroupTunables& tunables) {
+  return std::make_unique<SubscriptionServiceImpl>(rpc, view, tunables);
 }
 
 }  // namespace rostrum

@@ -3,11 +3,13 @@
 #include <cstdint>
 #include <memory>
 #include <set>
+#include <string>
 #include <string_view>
 #include <vector>
 
 #include "cluster/cluster_view.h"
 #include "directory/subscription/event_source.h"
+#include "directory/subscription/group_tunables.h"
 #include "net/rpc.h"
 #include "raft/group.h"
 
@@ -19,8 +21,11 @@ class ShardSubscriptions {
  public:
   virtual ~ShardSubscriptions() = default;
 
-  virtual void OnVersionCommitted(std::string_view name, uint64_t size, NodeId producer) = 0;
-  virtual void OnAcknowledged(std::string_view name, std::string_view group) = 0;
+  virtual void OnVersionCommitted(const ObjectDescriptor& object, NodeId producer) = 0;
+  virtual void OnAcknowledged(std::string_view name, std::string_view group,
+                              VersionRange range) = 0;
+  virtual void OnVersionParked(const ParkVersionRequest& request) = 0;
+  virtual void OnParkedVersionsRetried(const RetryParkedRequest& request) = 0;
   // A version that some group has acknowledged as lost is readable.
   virtual void OnVersionReturned(std::string_view name) = 0;
   virtual void OnMapApplied() = 0;
@@ -35,12 +40,15 @@ class ShardSubscriptions {
   virtual std::vector<NodeId> FindConsumers(std::string_view name, uint64_t size,
                                             NodeId producer) = 0;
   virtual std::set<NodeId> ListSubscriberNodes() const = 0;
+  // Describes the parked versions, and the slow members of the groups that this shard balances.
+  virtual std::vector<std::string> ListProblems() = 0;
 };
 
-// Handles protocol/subscription_messages.h for the shards that this node leads.
+// Handles protocol/subscription_messages.h and group_messages.h for the shards that this node leads.
 class SubscriptionService {
  public:
-  static std::unique_ptr<SubscriptionService> Create(Rpc& rpc, ClusterView& view);
+  static std::unique_ptr<SubscriptionService> Create(Rpc& rpc, ClusterView& view,
+ const GroupTunables& tunables = {});
   virtual ~SubscriptionService() = default;
 
   // Serves `shard` until the result is destroyed, which the shard does when its leadership ends.

@@ -40,6 +40,8 @@ SubscriptionHandlers::SubscriptionHandlers(SessionContext& context)
   handlers_.Register(this, &SubscriptionHandlers::ReadStartPositions);
   handlers_.Register(this, &SubscriptionHandlers::Poll);
   handlers_.Register(this, &SubscriptionHandlers::AckBatch);
+  handlers_.Register(this, &SubscriptionHandlers::Nack);
+  handlers_.Register(this, &SubscriptionHandlers::IsAcknowledged);
   handlers_.Register(this, &SubscriptionHandlers::Unsubscribe);
 }
 
@@ -93,10 +95,11 @@ Task<Result<session::PollReply>> SubscriptionHandlers::Poll(session::PollRequest
                            .finished_positions = std::move(result->finished_positions),
                            .start_epoch = result->start_epoch,
                            .deleted_streams = std::move(result->deleted_streams)};
-  for (auto& [event, object] : result->events) {
+  for (auto& [event, object, is_acknowledged] : result->events) {
     reply.events.push_back({event.kind, std::move(event.name), event.version, event.last_version});
     reply.events.back().step = event.step;
     reply.events.back().epoch = event.epoch;
+    reply.events.back().delivery_count = event.delivery_count;
     if (object) reply.events.back().object = context_.ExportObject(std::move(*object));
   }
   co_return reply;
@@ -109,12 +112,22 @@ Task<Result<session::AckBatchRequest::Reply>> SubscriptionHandlers::AckBatch(
                                            context_.loop.MakeDeadline(request.timeout));
 }
 
+Result<session::NackReply> SubscriptionHandlers::Nack(const session::NackRequest& request) {
+  const Result<SubscriptionFeed*> feed = FindFeed(request.subscription);
+  return feed.ok() ? (*feed)->Nack(request) : session::NackReply{};
+}
+
+Task<Result<bool>> SubscriptionHandlers::IsAcknowledged(session::IsAcknowledgedRequest request) {
+  return context_.leaders.CallShard(request.shard_request,
+                                    context_.loop.MakeDeadline(request.timeout));
+}
+
 void SubscriptionHandlers::CloseSubscriptions() {
   while (!feeds_.empty()) Unsubscribe({feeds_.begin()->first});
 }
 
 void SubscriptionHandlers::Unsubscribe(const session::UnsubscribeNotice& notice) {
-  if (const auto entry = feeds_.extract(notice.subscription)) entry.mapped()->Close();
+  if (const auto entry = feeds_.extract(notice.subscription)) entry.mapped()->Close(notice.returned_event_count);
 }
 
 }  // namespace rostrum

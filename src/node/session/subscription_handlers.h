@@ -3,8 +3,10 @@
 #include <map>
 #include <memory>
 
+#include "node/session/group_handlers.h"
 #include "node/session/session_context.h"
 #include "protocol/ack_messages.h"
+#include "protocol/group_messages.h"
 #include "protocol/session_messages.h"
 
 namespace rostrum {
@@ -24,6 +26,8 @@ class SubscriptionHandlers {
   Task<Result<session::SubscribeReply>> Subscribe(session::SubscribeRequest request);
   Task<Result<session::PollReply>> Poll(session::PollRequest request);
   Task<Result<session::AckBatchRequest::Reply>> AckBatch(session::AckBatchRequest request);
+  Result<session::NackReply> Nack(const session::NackRequest& request);
+  Task<Result<bool>> IsAcknowledged(session::IsAcknowledgedRequest request);
   Result<EmptyReply> AddPositions(const session::AddPositionsRequest& request);
   Result<session::SubscriptionPositions> ReadStartPositions(
       const session::ReadStartPositionsRequest& request);
@@ -32,6 +36,7 @@ class SubscriptionHandlers {
 
   SessionContext& context_;
   std::map<SubscriptionId, std::shared_ptr<SubscriptionFeed>> feeds_;
+  GroupHandlers group_handlers_{context_};
   RpcHandlers handlers_;
 };
 

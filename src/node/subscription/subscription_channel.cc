@@ -22,7 +22,14 @@ SubscriptionChannel::SubscriptionChannel(const ChannelContext& context, GroupId 
     : context_(context), shard_(shard), changed_(context.rpc.loop()) {}
 
 SubscriptionChannel::~SubscriptionChannel() {
-  const UnregisterSubscriberNotice notice{shard_, context_.spec.id, context_.spec.attempt};
+  UnregisterSubscriberNotice notice{shard_, context_.spec.id, context_.spec.attempt};
+  for (const NameChange& change : changes_) {
+    notice.failures.insert(notice.failures.end(), change.failures.begin(), change.failures.end());
+  }
+  for (FailedDelivery& failure : context_.ledger.ListCertainDeliveries()) {
+    if (context_.view.map().GetShard(failure.name) != shard_) continue;
+    notice.failures.push_back(std::move(failure));
+  }
   // The leader may be a voter whose announcement has not arrived.
   std::vector<NodeId> nodes = context_.view.map().GetPlacement(shard_).voters;
   if (const auto leader = context_.view.FindLeader(shard_)) std::erase(nodes, *leader);
@@ -42,6 +49,15 @@ Status SubscriptionChannel::status() const {
   const bool is_outdated =
       status_.code() == ErrorCode::kLost && !IsGroupLost(context_.view, shard_);
   return is_outdated ? Status() : status_;
+}
+
+std::optional<TimePoint> SubscriptionChannel::FindRecoveryStartTime() {
+  if (status_.code() != ErrorCode::kLost || IsGroupLost(context_.view, shard_)) {
+    recovery_start_time_.reset();
+  } else if (!recovery_start_time_) {
+    recovery_start_time_ = context_.rpc.loop().GetTime();
+  }
+  return recovery_start_time_;
 }
 
 void SubscriptionChannel::Rewind() {
@@ -67,6 +83,7 @@ Task<> SubscriptionChannel::Run() {
     const Result<SubscriberToken> token = co_await SendRegistration();
     if (token.code() == ErrorCode::kNotFound) continue;
     status_ = token.status();
+    recovery_start_time_.reset();
     if (token.ok()) {
       token_ = *token;
       context_.on_update();
@@ -86,8 +103,7 @@ Task<Result<SubscriberToken>> SubscriptionChannel::SendRegistration() {
                                  .spec = context_.spec,
                                  .sequence = ++sequence_,
                                  .node = context_.view.local_node(),
-                                 .incarnation = context_.view.local_incarnation(),
-                                 .other_shards_load = other_shards_load_};
+                                 .incarnation = context_.view.local_incarnation()};
   // Only a batch adds a name or changes what the pages say, and none is fetched meanwhile.
   for (;; ++page.page_index) {
     FillNextPage(page);
@@ -104,15 +120,13 @@ void SubscriptionChannel::FillNextPage(RegisterSubscriberRequest& page) const {
   }
   page.positions.clear();
   page.claims.clear();
-  page.delivered_positions.clear();
+  page.held_names.clear();
   page.skipped_positions.clear();
   for (auto entry = names_.upper_bound(last_name);
        entry != names_.end() && page.positions.size() < kMaxNamesPerRegistrationPage; ++entry) {
     const auto& [name, state] = *entry;
     page.positions.emplace_hint(page.positions.end(), name, state.received_position);
-    if (state.delivered_position != state.received_position) {
-      page.delivered_positions.emplace(name, state.delivered_position);
-    }
+    if (context_.ledger.IsHeld(name)) page.held_names.push_back(name);
     if (state.skipped_position != 0) page.skipped_positions.emplace(name, state.skipped_position);
     if (state.claimed_rate != 0) {
       page.claims.emplace_hint(page.claims.end(), name, state.claimed_rate);
@@ -123,7 +137,8 @@ void SubscriptionChannel::FillNextPage(RegisterSubscriberRequest& page) const {
 Task<> SubscriptionChannel::FetchBatches() {
   summary_.number = 0;
   released_positions_.clear();
-  retained_positions_.clear();
+  context_.ledger.ForgetWithheldNames(
+      [this](const std::string& name) { return context_.view.map().GetShard(name) == shard_; });
   while (!is_registration_outdated_) {
     std::optional<Result<EventBatch>> reply;
     TaskGroup call;
@@ -144,12 +159,12 @@ Task<> SubscriptionChannel::SendRequest(std::optional<Result<EventBatch>>& reply
               .released_positions = released_positions_,
               .credit_bytes = GetCredit(),
               .saturated_names = {saturated_names_.begin(), saturated_names_.end()},
-              .other_shards_load = other_shards_load_,
+              .weight = weight_,
               .is_awaiting_end = is_awaiting_end_,
               .wait_time = context_.view.settings().failure_timeout,
-              .retained_positions = retained_positions_,
-              .poll_count = context_.poll_count,
+              .changes = changes_,
               .has_ended = has_ended_};
+  sent_change_count_ = change_count_;
   Result<EventBatch> batch = co_await context_.leaders.Call(shard_, request_, kNoDeadline);
   reply = std::move(batch);
   changed_.NotifyAll();
@@ -165,8 +180,7 @@ bool SubscriptionChannel::IsRequestOutdated() const {
   return is_registration_outdated_ || (request_.credit_bytes == 0 && GetCredit() > 0) ||
          !std::ranges::includes(saturated_names_, request_.saturated_names) ||
          request_.is_awaiting_end != is_awaiting_end_ || request_.has_ended != has_ended_ ||
-         IsSignificantChange(request_.other_shards_load, other_shards_load_,
-                             other_shards_load_ + summary_.shard_load);
+         request_.weight != weight_ || sent_change_count_ != change_count_;
 }
 
 void SubscriptionChannel::RenewOutdatedRequest() {
@@ -189,24 +203,32 @@ void SubscriptionChannel::SetReceivedPosition(const std::string& name, NameState
 }
 
 void SubscriptionChannel::ApplyBatch(EventBatch batch) {
+  DeliveryLedger& ledger = context_.ledger;
+  std::erase_if(changes_,
+                [&](const NameChange& change) { return change.number <= batch.change_count; });
+  if (!changes_.empty()) batch.progress = ShardProgress::kOpen;
+  for (const AckNotice& notice : batch.acknowledgements) {
+    context_.queue.MarkAcknowledged(notice.name, notice.floor);
+  }
+  ledger.RecordAcknowledgements(std::exchange(batch.acknowledgements, {}));
+  for (const ShardEvent& event : std::exchange(batch.held_events, {})) {
+    NameState& state = GetState(event.name);
+    state.claimed_rate = event.rate;
+    if (event.last_version <= state.delivered_position) ledger.RestoreDelivery(event);
+  }
   for (ShardEvent& event : std::exchange(batch.events, {})) {
     NameState& state = GetState(event.name);
-    SetReceivedPosition(event.name, state, event.last_version);
     state.claimed_rate = event.rate;
+    if (state.return_number > batch.change_count) continue;
+    SetReceivedPosition(event.name, state, event.last_version);
+    state.producer = event.producer;
+    state.is_leaving = false;
     SetQueuedCost(event.name, state, state.queued_cost + event.GetCost());
     context_.queue.PushEvent(std::move(event));
   }
-  released_positions_.clear();
-  retained_positions_.clear();
-  for (const auto& [name, max_position] : std::exchange(batch.releases, {})) {
-    NameState& state = names_[name];
-    if (state.delivered_position > max_position) {
-      retained_positions_[name] = state.delivered_position;
-      continue;
-    }
-    DiscardEvents(name, state);
-    if (max_position != kReleaseOfEventsOnly) state.claimed_rate = 0;
-    released_positions_[name] = state.delivered_position;
+  ApplyReleases(std::exchange(batch.releases, {}));
+  for (const auto& [name, is_withheld] : std::exchange(batch.withheld_names, {})) {
+    ledger.SetWithheld(name, is_withheld);
   }
   for (VersionRecord& record : std::exchange(batch.upcoming_versions, {})) {
     context_.queue.PrefetchUpcomingVersion(std::move(record));
@@ -214,11 +236,73 @@ void SubscriptionChannel::ApplyBatch(EventBatch batch) {
   for (const auto& [name, position] : std::exchange(batch.finished_positions, {})) {
     const auto entry = names_.find(name);
     if (entry == names_.end() || entry->second.queued_cost > 0) continue;
+    ledger.ForgetName(name);
     names_.erase(entry);
     finished_positions_[name] = position;
   }
   summary_ = std::move(batch);
   context_.on_update();
+}
+
+void SubscriptionChannel::ApplyReleases(const std::map<std::string, Version>& releases) {
+  released_positions_.clear();
+  for (const auto& [name, max_position] : releases) {
+    NameState& state = names_[name];
+    if (state.delivered_position > max_position) continue;
+    DiscardEvents(name, state);
+    state.claimed_rate = 0;
+    context_.ledger.ForgetName(name);
+    released_positions_[name] = state.delivered_position;
+  }
+}
+
+void SubscriptionChannel::AddChange(NameChange change) {
+  change.number = ++change_count_;
+  changes_.push_back(std::move(change));
+  summary_.progress = ShardProgress::kOpen;
+  changed_.NotifyAll();
+}
+
+void SubscriptionChannel::RetargetName(const std::string& name, SubscriptionId member) {
+  const auto entry = names_.find(name);
+  if (entry == names_.end()) return;
+  entry->second.is_leaving = true;
+  AddChange({NameChangeKind::kRetarget, name, member});
+}
+
+void SubscriptionChannel::ReturnName(const std::string& name, std::optional<SubscriptionId> member,
+                                     std::optional<Version> failed_version) {
+  const auto entry = names_.find(name);
+  if (entry == names_.end()) return;
+  NameState& state = entry->second;
+  NameChange change{NameChangeKind::kReturn, name, member};
+  if (failed_version) {
+    change.failures = context_.ledger.TakeBackDeliveries(name, *failed_version);
+    state.delivered_position = std::min(state.delivered_position, *failed_version - 1);
+  }
+  DiscardEvents(name, state);
+  change.position = state.delivered_position;
+  AddChange(std::move(change));
+  state.return_number = change_count_;
+  state.is_leaving = true;
+}
+
+void SubscriptionChannel::KeepName(const std::string& name) {
+  AddChange({NameChangeKind::kKeep, name});
+}
+
+void SubscriptionChannel::ListNameOffers(size_t max_count, std::vector<NameOffer>& offers) {
+  constexpr size_t kMaxInspectedNameCount = 1024;
+  const size_t end_count = offers.size() + max_count;
+  auto entry = names_.lower_bound(next_offered_name_);
+  for (size_t count = std::min(names_.size(), kMaxInspectedNameCount);
+       count > 0 && offers.size() < end_count; --count, ++entry) {
+    if (entry == names_.end()) entry = names_.begin();
+    const auto& [name, state] = *entry;
+    if (state.claimed_rate == 0 || state.is_leaving) continue;
+    offers.push_back({name, state.claimed_rate, state.producer});
+  }
+  next_offered_name_ = entry == names_.end() ? "" : entry->first;
 }
 
 void SubscriptionChannel::SetQueuedCost(const std::string& name, NameState& state, uint64_t cost) {
@@ -251,8 +335,8 @@ void SubscriptionChannel::MarkStalled(const std::string& name) {
   RenewOutdatedRequest();
 }
 
-void SubscriptionChannel::SetTotalLoad(ByteRate total_load) {
-  other_shards_load_ = total_load - summary_.shard_load;
+void SubscriptionChannel::SetWeight(uint32_t weight) {
+  weight_ = weight;
   RenewOutdatedRequest();
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "cluster/leader_client.h"
+#include "node/subscription/delivery_ledger.h"
 #include "node/subscription/subscription_queue.h"
 #include "protocol/position_table.h"
 #include "protocol/subscription_messages.h"
@@ -21,7 +22,7 @@ struct ChannelContext {
   const SubscriptionSpec& spec;
   SubscriptionQueue& queue;
   std::function<void()> on_update;  // A channel has received a batch or changed its status.
-  uint64_t poll_count = 0;
+  DeliveryLedger& ledger;           // Only a group member uses it.
 };
 
 // Fetches one subscription's events from one shard, through any change of its leader.
@@ -42,9 +43,21 @@ class SubscriptionChannel {
   void OnDelivered(const ShardEvent& event);
   // Treats `name` as saturated until its next delivery.
   void MarkStalled(const std::string& name);
-  void SetTotalLoad(ByteRate total_load);
+  void SetWeight(uint32_t weight);
   void SetAwaitingEnd(bool is_awaiting_end);
   void MarkEnded();
+
+  // These pass a NameChange to the shard. ReturnName takes back the deliveries from
+  // `failed_version`, if that is set, and discards the queued events.
+  void RetargetName(const std::string& name, SubscriptionId member);
+  void ReturnName(const std::string& name, std::optional<SubscriptionId> member,
+                  std::optional<Version> failed_version);
+  void KeepName(const std::string& name);
+  // Appends up to `max_count` of the member's names. Successive calls continue with others.
+  void ListNameOffers(size_t max_count, std::vector<NameOffer>& offers);
+  // Returns no value unless the shard was lost and has not registered the subscription since.
+  // Then returns the time at which its voters seemed to be back.
+  std::optional<TimePoint> FindRecoveryStartTime();
 
   // Returns the positions that the client can forget since the last call.
   std::map<std::string, Version> TakeFinishedPositions() {
@@ -55,6 +68,8 @@ class SubscriptionChannel {
   bool IsRegistered() const { return token_.has_value(); }
   // The error of the latest attempt to register, unless that is a loss which has ended since.
   Status status() const;
+  // Like `status`, but a loss lasts until the shard has registered the subscription again.
+  const Status& registration_status() const { return status_; }
   // The latest batch, without its events and releases.
   const EventBatch& summary() const { return summary_; }
 
@@ -65,8 +80,11 @@ class SubscriptionChannel {
     Version skipped_position = 0;
     ByteRate claimed_rate = 0;
     uint64_t queued_cost = 0;
+    uint64_t return_number = 0;  // The shard's events are outdated until it confirms this change.
+    NodeId producer{};
     uint32_t used_credit = 0;
     bool is_stalled = false;
+    bool is_leaving = false;
   };
 
   Task<> Run();
@@ -85,6 +103,8 @@ class SubscriptionChannel {
   NameState& GetState(const std::string& name);
   void SetReceivedPosition(const std::string& name, NameState& state, Version position);
   void ApplyBatch(EventBatch batch);
+  void ApplyReleases(const std::map<std::string, Version>& releases);
+  void AddChange(NameChange change);
   void DiscardEvents(const std::string& name, NameState& state);
   void SetQueuedCost(const std::string& name, NameState& state, uint64_t cost);
 
@@ -94,18 +114,22 @@ class SubscriptionChannel {
   PositionTable received_positions_;        // Of all names, outside a group.
   boost::container::flat_set<std::string> saturated_names_;
   uint64_t used_credit_ = 0;
-  ByteRate other_shards_load_ = 0;
+  uint32_t weight_ = kDefaultMemberWeight;
+  std::vector<NameChange> changes_;  // Those that the shard has not confirmed.
+  uint64_t change_count_ = 0;
+  uint64_t sent_change_count_ = 0;
+  std::string next_offered_name_;
   bool is_awaiting_end_ = false;
   bool has_ended_ = false;
   bool is_registration_outdated_ = false;
 
   Status status_;
+  std::optional<TimePoint> recovery_start_time_;
   std::optional<SubscriberToken> token_;
   uint64_t sequence_ = 0;
   FetchEventsRequest request_;
   EventBatch summary_;
   std::map<std::string, Version> released_positions_;
-  std::map<std::string, Version> retained_positions_;
   std::map<std::string, Version> finished_positions_;
   Notifier changed_;
   TaskGroup tasks_;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "base/scope_exit.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -15,6 +16,8 @@ constexpr uint64_t kMaxBytesPerPoll = kMiB;
 // An event that has reached the client cannot move to another member, so a group member's batch
 // grows only while its client consumes the batch within this time.
 constexpr Duration kMaxBatchConsumptionTime = std::chrono::milliseconds(5);
+// A client waits for 2 s beyond its poll's timeout.
+constexpr Duration kMaxShardRecoveryTime = std::chrono::milliseconds(1500);
 
 Status ValidateRequest(const session::SubscribeRequest& request) {
   if (request.patterns.empty() || request.patterns.size() > kMaxPatternCount) {
@@ -44,17 +47,39 @@ Task<Result<ResolveStartReply>> ResolveShardStart(LeaderClient& leaders,
 }  // namespace
 
 SubscriptionFeed::SubscriptionFeed(Rpc& rpc, ClusterView& view, LeaderClient& leaders,
-                                   ObjectAccess access)
+                                   ObjectAccess access, const GroupTunables& tunables)
     : loop_(rpc.loop()),
+      tunables_(tunables),
       changed_(loop_),
-      queue_(loop_, std::move(access), changed_),
-      context_{rpc, view, leaders, spec_, queue_, [this] { OnChannelUpdate(); }} {}
+      queue_(loop_, AddMemberHooks(std::move(access)), changed_),
+      context_{rpc, view, leaders, spec_, queue_, [this] { OnChannelUpdate(); }, ledger_} {}
+
+ObjectAccess SubscriptionFeed::AddMemberHooks(ObjectAccess access) {
+  access.is_acknowledged = std::bind_front(&SubscriptionFeed::IsAcknowledgedByGroup, this);
+  access.on_arrival = [this](ObjectId object) {
+    if (member_) member_->OnObjectArrived(object);
+  };
+  return access;
+}
+
+Task<bool> SubscriptionFeed::IsAcknowledgedByGroup(const ShardEvent& event) {
+  if (spec_.group.empty()) co_return false;
+  IsAcknowledgedRequest request{{}, event.name, spec_.group, event.version, event.epoch};
+  const Result<bool> is_acknowledged = co_await context_.leaders.CallShard(request, kNoDeadline);
+  co_return is_acknowledged.ok() && *is_acknowledged;
+}
 
 Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
     session::SubscribeRequest request) {
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateRequest(request));
   spec_ = {request.subscription, request.attempt, request.patterns, request.group};
   spec_.complete_steps = request.complete_steps;
+  spec_.max_deliveries = request.max_deliveries;
+  max_in_flight_ = request.max_in_flight;
+  // These options count from the moment at which the node passes an event on.
+  const bool tracks_each_event = request.ack_timeout > Duration::zero() || request.max_deliveries > 0;
+  max_batch_limit_ = tracks_each_event ? 1 : kMaxEventsPerPoll;
+  if (tracks_each_event || max_in_flight_ > 0) ledger_.TrackAllDeliveries();
   spec_.has_started_at_latest =
       request.has_started_at_latest || request.start == StartPosition::kLatest;
   const TimePoint deadline = loop_.MakeDeadline(request.timeout);
@@ -77,6 +102,9 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
     ROSTRUM_CO_RETURN_IF_ERROR(GetStatus());
   }
   tasks_.Spawn(WatchDeletions());
+  if (!spec_.group.empty()) {
+    member_.emplace(context_, channels_, tunables_, request, [this] { Close(); });
+  }
   AddPositions(reply->positions, /*is_last_page=*/!request.has_more_positions);
   // A resumed subscription does not wait, so one shard's election delays only that shard's names.
   if (is_new) {
@@ -150,6 +178,11 @@ Task<Status> SubscriptionFeed::WaitForRegistration(TimePoint deadline) {
                        "a directory shard did not register the subscription before the timeout");
     }
     co_await changed_.Wait(deadline);
+  }
+  // The first puts after this call should find the member at its assigner.
+  if (member_) {
+    co_await member_->WaitForFirstAdvice(
+        std::min(deadline, loop_.MakeDeadline(context_.view.settings().GetSuspicionTimeout())));
   }
   co_return GetStatus();
 }
@@ -226,17 +259,18 @@ void SubscriptionFeed::AcceptRollbacks() {
 
 void SubscriptionFeed::OnChannelUpdate() {
   AcceptRollbacks();
-  ByteRate total_load = 0;
-  for (const auto& [shard, channel] : channels_) total_load += channel.summary().shard_load;
-  for (auto& [shard, channel] : channels_) channel.SetTotalLoad(total_load);
+  if (member_) member_->OnStateChanged();
   changed_.NotifyAll();
 }
 
 Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint deadline) {
   const bool is_prompt = !loop_.HasPassed(last_delivery_time_ + kMaxBatchConsumptionTime);
   batch_limit_ = std::clamp<size_t>(is_prompt ? 2 * batch_limit_ : batch_limit_ / 2,
-                                    spec_.group.empty() ? kMaxEventsPerPoll : 1, kMaxEventsPerPoll);
-  ++context_.poll_count;
+                                    spec_.group.empty() ? max_batch_limit_ : 1, max_batch_limit_);
+  bool is_idle = false;
+  const ScopeExit end_poll([&] {
+    if (member_) member_->EndPoll(is_idle);
+  });
   PollResult result;
   while (!has_ended_) {
     result.rollbacks = std::exchange(undelivered_rollbacks_, {});
@@ -247,19 +281,31 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
         ROSTRUM_CO_RETURN_IF_ERROR(channel.summary().refusal);
       }
     }
-    const TimePoint wake_time = std::min({queue_.OpenNextObject(), MarkStalledNames(), deadline});
+    const bool can_deliver = GetDeliveryAllowance() > 0;
+    TimePoint wake_time = MarkStalledNames();
+    if (member_) wake_time = std::min(wake_time, member_->RecordPoll());
+    if (can_deliver) wake_time = std::min(wake_time, queue_.OpenNextObject());
+    const size_t queued_count = queue_.event_count();
     result.events = TakeEvents();
     UpdateAwaitingEnd(/*is_client_waiting=*/result.events.empty());
-    if (GetProgress() == ShardProgress::kEnded) EndSubscription();
-    if (has_ended_ || !result.events.empty() || loop_.HasPassed(deadline)) break;
-    co_await changed_.Wait(wake_time);
+    // A member may still return the events that it is about to receive.
+    if (GetProgress() == ShardProgress::kEnded && (!member_ || result.events.empty())) {
+      EndSubscription();
+    }
+    is_idle = can_deliver && result.events.empty();
+    if (has_ended_ || !result.events.empty()) break;
+    if (queue_.event_count() < queued_count) continue;  // The group had acknowledged those.
+    const TimePoint end_time = std::max(deadline, GetRecoveryDeadline());
+    if (loop_.HasPassed(end_time)) break;
+    if (member_ && can_deliver) member_->BeginWait();
+    co_await changed_.Wait(std::min(wake_time, end_time));
   }
   // The other shards' events come first, and a lost shard never looks like an idle one.
   const bool has_deliverable_event = std::ranges::any_of(channels_, [](const auto& entry) {
     return entry.second.status().ok() && entry.second.HasQueuedEvents();
   });
   if (result.events.empty() && result.rollbacks.empty() && !has_deliverable_event && !has_ended_) {
-    for (const auto& [shard, channel] : channels_) ROSTRUM_CO_RETURN_IF_ERROR(channel.status());
+    for (const auto& [shard, channel] : channels_) ROSTRUM_CO_RETURN_IF_ERROR(channel.registration_status());
   }
   result.has_ended = has_ended_;
   result.start_epoch = spec_.start_epoch;
@@ -268,6 +314,20 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
     result.finished_positions.merge(channel.TakeFinishedPositions());
   }
   co_return result;
+}
+
+TimePoint SubscriptionFeed::GetRecoveryDeadline() {
+  TimePoint deadline;
+  for (auto& [shard, channel] : channels_) {
+    const std::optional<TimePoint> start_time = channel.FindRecoveryStartTime();
+    if (start_time) deadline = std::max(deadline, *start_time + kMaxShardRecoveryTime);
+  }
+  return deadline;
+}
+
+size_t SubscriptionFeed::GetDeliveryAllowance() const {
+  if (max_in_flight_ == 0) return kMaxEventsPerPoll;
+  return max_in_flight_ - std::min(max_in_flight_, ledger_.held_count());
 }
 
 TimePoint SubscriptionFeed::MarkStalledNames() {
@@ -282,10 +342,13 @@ TimePoint SubscriptionFeed::MarkStalledNames() {
 
 std::vector<OpenedEvent> SubscriptionFeed::TakeEvents() {
   std::vector<OpenedEvent> events;
-  for (uint64_t byte_count = 0; events.size() < batch_limit_ && byte_count < kMaxBytesPerPoll;) {
+  const size_t max_count = std::min(batch_limit_, GetDeliveryAllowance());
+  for (uint64_t byte_count = 0; events.size() < max_count && byte_count < kMaxBytesPerPoll;) {
     std::optional<OpenedEvent> opened = queue_.TakeEvent(/*is_large_allowed=*/events.empty());
     if (!opened) break;
     channels_.at(context_.view.map().GetShard(opened->event.name)).OnDelivered(opened->event);
+    if (opened->is_acknowledged) continue;
+    if (member_) ledger_.RecordDelivery(opened->event, /*is_first_of_poll=*/events.empty());
     const uint64_t size = opened->object ? opened->object->record.object.size : 0;
     byte_count += size > kMaxInlineBytes ? kMaxBytesPerPoll : size + opened->event.GetCost();
     events.push_back(std::move(*opened));
@@ -323,6 +386,7 @@ void SubscriptionFeed::UpdateAwaitingEnd(bool is_client_waiting) {
 // A member stays registered if its client may still be processing versions.
 void SubscriptionFeed::EndSubscription() {
   has_ended_ = true;
+  if (member_) member_->LeaveAssigner();
   if (!HoldsUnacknowledged()) return tasks_.Spawn(UnregisterAfterEnd());
   for (auto& [shard, channel] : channels_) channel.MarkEnded();
 }
@@ -337,8 +401,21 @@ bool SubscriptionFeed::HoldsUnacknowledged() const {
       channels_, [](const auto& entry) { return entry.second.summary().holds_unacknowledged; });
 }
 
-void SubscriptionFeed::Close() {
+session::NackReply SubscriptionFeed::Nack(const session::NackRequest& request) {
+  const auto channel = channels_.find(context_.view.map().GetShard(request.name));
+  if (channel == channels_.end() ||
+      !ledger_.IsHeld(request.name, request.version, request.delivery_count)) {
+    return {};
+  }
+  channel->second.ReturnName(request.name, std::nullopt, request.version);
+  OnChannelUpdate();
+  return {spec_.attempt, ledger_.delivery_count()};
+}
+
+void SubscriptionFeed::Close(std::optional<uint64_t> returned_event_count) {
   is_closed_ = true;
+  if (returned_event_count) ledger_.SetReturnedEventCount(*returned_event_count);
+  if (member_) member_->LeaveAssigner();
   channels_.clear();
   changed_.NotifyAll();
 }

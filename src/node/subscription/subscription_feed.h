@@ -1,10 +1,12 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "node/subscription/group_member.h"
 #include "node/subscription/subscription_channel.h"
 #include "node/subscription/subscription_queue.h"
 #include "protocol/session_messages.h"
@@ -23,7 +25,8 @@ class SubscriptionFeed {
     std::vector<std::string> deleted_streams;
   };
 
-  SubscriptionFeed(Rpc& rpc, ClusterView& view, LeaderClient& leaders, ObjectAccess access);
+  SubscriptionFeed(Rpc& rpc, ClusterView& view, LeaderClient& leaders, ObjectAccess access,
+ const GroupTunables& tunables = {});
 
   // Call it once. A new subscription is registered with its shards when this returns.
   Task<Result<session::SubscribeReply>> Subscribe(session::SubscribeRequest request);
@@ -36,10 +39,15 @@ class SubscriptionFeed {
   // Returns many events with small objects or one with a large object, or none at `deadline`. While
   // no event is queued, fails with the error of a shard that refuses the subscription or is lost.
   Task<Result<PollResult>> Poll(TimePoint deadline);
-  // Leaves the group. Pending and later calls fail with kCancelled.
-  void Close();
+  session::NackReply Nack(const session::NackRequest& request);
+  // Leaves the group. Pending and later calls fail with kCancelled. For `returned_event_count`, see
+  // session::UnsubscribeNotice.
+  void Close(std::optional<uint64_t> returned_event_count = std::nullopt);
 
  private:
+  // Returns `access` with the hooks of a group member.
+  ObjectAccess AddMemberHooks(ObjectAccess access);
+  Task<bool> IsAcknowledgedByGroup(const ShardEvent& event);
   std::vector<GroupId> ListShards() const;
   Task<Result<session::SubscribeReply>> ResolveStart(StartPosition start, TimePoint deadline);
   Task<Status> WaitForRegistration(TimePoint deadline);
@@ -52,6 +60,10 @@ class SubscriptionFeed {
   void AcceptRollbacks();
 
   std::vector<OpenedEvent> TakeEvents();
+  // Returns how many further events the member's `max_in_flight` allows.
+  size_t GetDeliveryAllowance() const;
+  // A shard that was lost has a short time to resume, during which a poll awaits it.
+  TimePoint GetRecoveryDeadline();
   Status GetStatus() const;
   ShardProgress GetProgress() const;
   void UpdateAwaitingEnd(bool is_client_waiting);
@@ -62,6 +74,7 @@ class SubscriptionFeed {
   TimePoint MarkStalledNames();
 
   EventLoop& loop_;
+  const GroupTunables tunables_;
   SubscriptionSpec spec_;
   std::set<std::string, std::less<>> deleted_streams_;  // `spec_` has no pattern of these.
   session::SubscriptionPositions unsent_positions_;
@@ -69,13 +82,17 @@ class SubscriptionFeed {
   bool is_closed_ = false;
   bool has_ended_ = false;
   size_t batch_limit_ = 1;
+  size_t max_batch_limit_ = 0;
+  size_t max_in_flight_ = 0;
   TimePoint next_stall_check_time_;
   TimePoint last_delivery_time_;
   std::vector<RollbackEvent> undelivered_rollbacks_;
   Notifier changed_;
+  DeliveryLedger ledger_{loop_, tunables_};
   SubscriptionQueue queue_;
   ChannelContext context_;
   std::map<GroupId, SubscriptionChannel> channels_;
+  std::optional<GroupMember> member_;
   TaskGroup tasks_;
 };
 

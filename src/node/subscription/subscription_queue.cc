@@ -1,6 +1,7 @@
 #include "node/subscription/subscription_queue.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace rostrum {
 namespace {
@@ -25,6 +26,9 @@ void SubscriptionQueue::PushEvent(ShardEvent event) {
   NameQueue& queue = names_[event.name];
   Entry& entry = queue.entries.emplace_back();
   entry.event = std::move(event);
+  entry.queue_time = loop_.GetTime();
+  ++event_count_;
+  if (entry.IsLarge()) queue.large_bytes += entry.event.record->object.size;
   if (!entry.event.record) {
     SetState(queue, entry, State::kReady);
   } else if (entry.IsLarge() && (!access_.prefetch ||
@@ -46,10 +50,48 @@ void SubscriptionQueue::DiscardEvents(const std::string& name) {
   changed_.NotifyAll();
 }
 
+void SubscriptionQueue::MarkAcknowledged(const std::string& name, Version floor) {
+  const auto queue = names_.find(name);
+  if (queue == names_.end()) return;
+  std::deque<Entry>& entries = queue->second.entries;
+  const auto end = std::ranges::upper_bound(
+      entries, floor, {}, [](const Entry& entry) { return entry.event.last_version; });
+  for (Entry& entry : std::ranges::subrange(entries.begin(), end)) entry.is_acknowledged = true;
+}
+
+std::vector<BacklogOffer> SubscriptionQueue::ListBacklogOffers(size_t max_count,
+                                                               Duration min_wait_time) {
+  constexpr uint32_t kMaxDoublingCount = 8;
+  std::vector<BacklogOffer> offers;
+  auto entry = names_.lower_bound(next_offered_name_);
+  for (size_t count = std::min(names_.size(), 4 * max_count);
+       count > 0 && offers.size() < max_count; --count, ++entry) {
+    if (entry == names_.end()) entry = names_.begin();
+    const auto& [name, queue] = *entry;
+    const Entry& head = queue.entries.front();
+    const Duration wait_time = loop_.GetTime() - head.queue_time;
+    if (wait_time < min_wait_time * (1 << std::min(head.event.move_count, kMaxDoublingCount)) ||
+        head.is_acknowledged || IsStalled(head)) {
+      continue;
+    }
+    // If the object is slow to reach a second member too, the cause is its holder.
+    offers.push_back({.name = name,
+                      .version_count = queue.entries.size(),
+                      .byte_count = queue.large_bytes,
+                      .wait_time = wait_time,
+                      .is_missing = head.IsLarge() && !head.has_arrived &&
+                                    head.event.move_count == 0});
+  }
+  next_offered_name_ = entry == names_.end() ? "" : entry->first;
+  return offers;
+}
+
 void SubscriptionQueue::PrefetchUpcomingVersion(VersionRecord record) {
   if (access_.prefetch &&
       charged_bytes_ + upcoming_bytes_ + record.object.size <= access_.prefetch_budget_bytes) {
     upcoming_prefetches_.Spawn(RunUpcomingPrefetch(std::move(record)));
+  } else if (access_.on_arrival) {
+    access_.on_arrival(record.object.id);
   }
 }
 
@@ -57,6 +99,7 @@ Task<> SubscriptionQueue::RunUpcomingPrefetch(VersionRecord record) {
   upcoming_bytes_ += record.object.size;
   co_await access_.prefetch(record);
   upcoming_bytes_ -= record.object.size;
+  if (access_.on_arrival) access_.on_arrival(record.object.id);
 }
 
 TimePoint SubscriptionQueue::OpenNextObject() {
@@ -95,7 +138,8 @@ std::optional<OpenedEvent> SubscriptionQueue::TakeEvent(bool is_large_allowed) {
                  (HolderLoader::kWindowFactor - 1) * access_.prefetch_budget_bytes);
   }
   EndHolderLoad(entry);
-  OpenedEvent opened{std::move(entry.event), std::move(entry.object)};
+  if (entry.IsLarge()) queue.large_bytes -= entry.event.record->object.size;
+  OpenedEvent opened{std::move(entry.event), std::move(entry.object), entry.is_acknowledged};
   RemoveHead(queue);
   const bool has_backlog = !queue.entries.empty();
   if (!has_backlog) {
@@ -198,6 +242,11 @@ Task<> SubscriptionQueue::OpenObject(NameQueue& queue, Entry& entry) {
     if (object.ok()) {
       entry.object = std::move(*object);
     } else if (object.code() == ErrorCode::kRetired || object.code() == ErrorCode::kNotFound) {
+      // Another member may have consumed it since this node received the event.
+      if (access_.is_acknowledged && !entry.is_acknowledged) {
+        const bool is_acknowledged = co_await access_.is_acknowledged(entry.event);
+        entry.is_acknowledged |= is_acknowledged;
+      }
       entry.event.kind = EventKind::kRetired;
     } else if (object.code() == ErrorCode::kLost) {
       entry.event.kind = EventKind::kLost;
@@ -220,7 +269,14 @@ Task<> SubscriptionQueue::OpenObject(NameQueue& queue, Entry& entry) {
 
 void SubscriptionQueue::SetState(NameQueue& queue, Entry& entry, State state) {
   entry.state = state;
+  if (state == State::kOpenable || state == State::kReady) RecordArrival(entry);
   if (&entry == &queue.entries.front()) ListHead(queue);
+}
+
+void SubscriptionQueue::RecordArrival(Entry& entry) const {
+  if (!std::exchange(entry.has_arrived, true) && entry.IsLarge() && access_.on_arrival) {
+    access_.on_arrival(entry.event.record->object.id);
+  }
 }
 
 void SubscriptionQueue::ListHead(NameQueue& queue) {
@@ -246,6 +302,7 @@ void SubscriptionQueue::RemoveHead(NameQueue& queue) {
   charged_bytes_ -= head.charged_bytes;
   if (queue.prefetch_index > 0) --queue.prefetch_index;
   queue.entries.pop_front();
+  --event_count_;
 }
 
 }  // namespace rostrum

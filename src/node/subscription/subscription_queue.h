@@ -13,7 +13,7 @@
 #include "base/task.h"
 #include "node/get/holder_loader.h"
 #include "node/get/object_reader.h"
-#include "protocol/subscription_messages.h"
+#include "protocol/group_messages.h"
 
 namespace rostrum {
 
@@ -26,11 +26,16 @@ struct ObjectAccess {
   std::function<bool(const VersionRecord&)> has_responsive_holder = [](const VersionRecord&) {
     return true;
   };
+  // These two are for a group member. The first is called when a version has retired before it
+  // could be opened. The second is called once an object that is not inline needs no more transfer.
+  std::function<Task<bool>(const ShardEvent&)> is_acknowledged;
+  std::function<void(ObjectId)> on_arrival;
 };
 
 struct OpenedEvent {
   ShardEvent event;
   std::optional<OpenedObject> object;  // Set for kData.
+  bool is_acknowledged = false;  // By the group, so the client must not receive it.
 };
 
 // The events that a node has received for one subscription and has not passed to the client. Each
@@ -44,7 +49,13 @@ class SubscriptionQueue {
   void DiscardEvents(const std::string& name);
   // Starts the transfer of a version whose event has not arrived, if the budget allows it.
   void PrefetchUpcomingVersion(VersionRecord record);
+  void MarkAcknowledged(const std::string& name, Version floor);
   bool IsEmpty() const { return names_.empty(); }
+  size_t event_count() const { return event_count_; }
+  bool HasEvents(const std::string& name) const { return names_.contains(name); }
+  // Describes up to `max_count` names whose first event has waited for `min_wait_time`, which
+  // doubles with each of its earlier moves. Successive calls continue with other names.
+  std::vector<BacklogOffer> ListBacklogOffers(size_t max_count, Duration min_wait_time);
   // Returns the names whose next event waits for a regeneration, or for a holder to return.
   std::vector<std::string> ListStalledNames() const;
 
@@ -63,6 +74,9 @@ class SubscriptionQueue {
 
     ShardEvent event;
     State state = State::kQueued;
+    TimePoint queue_time;
+    bool has_arrived = false;
+    bool is_acknowledged = false;
     std::optional<OpenedObject> object;
     uint64_t charged_bytes = 0;                       // Its part of the prefetch budget.
     std::unique_ptr<HolderLoader::Load> holder_load;  // Until the object has been fetched.
@@ -78,6 +92,7 @@ class SubscriptionQueue {
     size_t prefetch_index = 0;     // No earlier entry is kQueued.
     size_t holder_load_index = 0;  // No earlier entry needs a load at its holder.
     uint64_t charged_bytes = 0;
+    uint64_t large_bytes = 0;  // Of the objects that are not inline.
     Hook prefetch_hook;
     Hook head_hook;
   };
@@ -97,6 +112,7 @@ class SubscriptionQueue {
   Task<> RunUpcomingPrefetch(VersionRecord record);
   Task<> OpenObject(NameQueue& queue, Entry& entry);
   void SetState(NameQueue& queue, Entry& entry, State state);
+  void RecordArrival(Entry& entry) const;
   void ListHead(NameQueue& queue);
   void RemoveHead(NameQueue& queue);
 
@@ -104,6 +120,8 @@ class SubscriptionQueue {
   ObjectAccess access_;
   Notifier& changed_;
   uint64_t charged_bytes_ = 0;
+  size_t event_count_ = 0;
+  std::string next_offered_name_;
   uint64_t upcoming_bytes_ = 0;
   uint64_t holder_load_bytes_ = 0;
   uint64_t holder_window_bytes_ = 0;  // The limit on `holder_load_bytes_`.

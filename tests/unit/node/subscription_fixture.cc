@@ -1,5 +1,7 @@
 #include "subscription_fixture.h"
 
+#include <random>
+
 #include "directory/subscription/name_scanner.h"
 #include "protocol/names.h"
 
@@ -47,7 +49,7 @@ std::optional<VersionEvent> FakeEventSource::FindNextEvent(std::string_view name
     if (!group.empty() && stored.is_acknowledged) continue;
     VersionEvent event{stored.kind, version, version};
     if (stored.kind == EventKind::kData) {
-      event.record = {.object = {.name = std::string(name), .size = stored.size},
+      event.record = {.object = {.id = stored.object, .name = std::string(name), .size = stored.size},
                       .version = version};
     }
     return event;
@@ -55,11 +57,11 @@ std::optional<VersionEvent> FakeEventSource::FindNextEvent(std::string_view name
   return std::nullopt;
 }
 
-SubscriptionFixture::Node::Node(SimulatedNetwork& network, NodeId id)
+SubscriptionFixture::Node::Node(SimulatedNetwork& network, NodeId id, const GroupTunables& tunables)
     : rpc(network.GetRpc(id, Plane::kData)),
       view(rpc.loop(), id, {}),
       leaders(rpc, view),
-      service(SubscriptionService::Create(network.GetRpc(id, Plane::kConsensus), view)) {}
+      service(SubscriptionService::Create(network.GetRpc(id, Plane::kConsensus), view, tunables)) {}
 
 void SubscriptionFixture::StartCluster(size_t node_count, size_t shard_count, size_t domain_count) {
   map_.is_ready = true;
@@ -67,7 +69,7 @@ void SubscriptionFixture::StartCluster(size_t node_count, size_t shard_count, si
   for (size_t index = 0; index < node_count; ++index) {
     map_.nodes[GetNodeId(index)] = {.domain = DomainId{index % domain_count},
                                     .incarnation = Incarnation{1}};
-    nodes_.emplace_back(network_, GetNodeId(index));
+    nodes_.emplace_back(network_, GetNodeId(index), tunables_);
   }
   map_.shards.resize(shard_count);
   for (size_t index = 0; index < shard_count; ++index) {
@@ -121,10 +123,52 @@ void SubscriptionFixture::DeleteStream(const std::string& stream) {
 }
 
 void SubscriptionFixture::CommitVersion(const std::string& name, uint64_t size,
-                                        size_t producer_index) {
+                                        size_t producer_index, ObjectId object) {
+  if (object == ObjectId{}) object = {1, ++object_count_};
   Shard& shard = GetShard(name);
-  shard.source.names()[name].push_back({size});
-  shard.subscriptions->OnVersionCommitted(name, size, GetNodeId(producer_index));
+  shard.source.names()[name].push_back({.size = size, .object = object});
+  shard.subscriptions->OnVersionCommitted({object, name, size}, GetNodeId(producer_index));
+}
+
+void SubscriptionFixture::StartPut(const std::string& name, uint64_t size, size_t producer_index) {
+  puts_.Spawn(RunPut(name, size, producer_index));
+}
+
+Task<> SubscriptionFixture::RunPut(std::string name, uint64_t size, size_t producer_index) {
+  const uint64_t predecessor_count = started_put_counts_[name]++;
+  FindConsumersRequest request{.name = name,
+                               .size = size,
+                               .producer = GetNodeId(producer_index),
+                               .object = {1, ++object_count_},
+                               .timeout = 400ms};
+  const Result<std::vector<NodeId>> nodes = co_await nodes_[producer_index].leaders.CallShard(
+      request, loop_.MakeDeadline(request.timeout));
+  if (nodes.ok() && !nodes->empty()) co_await TransferObject(nodes->front(), request.object, size);
+  while (GetShard(name).source.GetLatestVersion(name) < predecessor_count) {
+    co_await Sleep(loop_, 1ms);
+  }
+  CommitVersion(name, size, producer_index, request.object);
+}
+
+Task<> SubscriptionFixture::TransferObject(NodeId node, ObjectId object, uint64_t size) {
+  if (!link_rates_.contains(node)) co_return;
+  const auto [arrival, is_new] = arrival_times_.try_emplace({node, object});
+  if (is_new) {
+    TimePoint& free_time = link_free_times_[node];
+    free_time = std::max(free_time, loop_.GetTime()) +
+                FromSeconds(static_cast<double>(size) / link_rates_[node]);
+    arrival->second = free_time;
+    transferred_bytes_ += size;
+  }
+  co_await Sleep(loop_, loop_.GetTimeUntil(arrival->second));
+}
+
+std::vector<std::string> SubscriptionFixture::ListProblems() {
+  std::vector<std::string> problems;
+  for (const Shard& shard : shards_) {
+    std::ranges::move(shard.subscriptions->ListProblems(), std::back_inserter(problems));
+  }
+  return problems;
 }
 
 void SubscriptionFixture::CommitBurst(const std::string& stream, size_t name_count, uint64_t size) {
@@ -142,7 +186,7 @@ void SubscriptionFixture::Acknowledge(const ReceivedEvent& event) {
   for (Version version = event.version; version <= event.last_version; ++version) {
     GetVersion(event.name, version).is_acknowledged = true;
   }
-  GetShard(event.name).subscriptions->OnAcknowledged(event.name, "g");
+  GetShard(event.name).subscriptions->OnAcknowledged(event.name, "g", {event.version, event.last_version});
 }
 
 std::vector<NodeId> SubscriptionFixture::FindConsumers(const std::string& name) {
@@ -155,12 +199,13 @@ uint64_t SubscriptionFixture::GetLookupCount() const {
   return lookup_count;
 }
 
-Task<> SubscriptionFixture::PrefetchObject(VersionRecord record) {
+Task<> SubscriptionFixture::PrefetchObject(NodeId node, VersionRecord record) {
   prefetched_bytes_ += record.object.size;
-  std::ignore = co_await OpenObject(record);
+  std::ignore = co_await OpenObject(node, record);
 }
 
-Task<Result<OpenedObject>> SubscriptionFixture::OpenObject(VersionRecord record) {
+Task<Result<OpenedObject>> SubscriptionFixture::OpenObject(NodeId node, VersionRecord record) {
+  co_await TransferObject(node, record.object.id, record.object.size);
   co_await Sleep(loop_, 100us);
   while (stalled_names_.contains(record.object.name)) co_await Sleep(loop_, 100ms);
   const auto error = open_errors_.find(record.object.name);
@@ -175,7 +220,10 @@ TestConsumer& SubscriptionFixture::Subscribe(size_t node_index, std::vector<std:
                       .patterns = std::move(patterns),
                       .group = std::move(group),
                       .start = start,
-                      .timeout = 60s};
+                      .timeout = 60s,
+ .max_in_flight = request_defaults_.max_in_flight,
+ .max_deliveries = request_defaults_.max_deliveries,
+ .ack_timeout = request_defaults_.ack_timeout};
   ResumeOnNode(consumer, node_index);
   return consumer;
 }
@@ -183,11 +231,11 @@ TestConsumer& SubscriptionFixture::Subscribe(size_t node_index, std::vector<std:
 void SubscriptionFixture::ResumeOnNode(TestConsumer& consumer, size_t node_index) {
   Unsubscribe(consumer);
   Node& node = nodes_[node_index];
-  ObjectAccess access{std::bind_front(&SubscriptionFixture::OpenObject, this),
-                      std::bind_front(&SubscriptionFixture::PrefetchObject, this), kGiB};
+  ObjectAccess access{std::bind_front(&SubscriptionFixture::OpenObject, this, GetNodeId(node_index)),
+                      std::bind_front(&SubscriptionFixture::PrefetchObject, this, GetNodeId(node_index)), kGiB};
   consumer.node_index = node_index;
   consumer.feed =
-      std::make_unique<SubscriptionFeed>(node.rpc, node.view, node.leaders, std::move(access));
+      std::make_unique<SubscriptionFeed>(node.rpc, node.view, node.leaders, std::move(access), tunables_);
   const auto reply = loop_.RunTask(consumer.feed->Subscribe(consumer.request));
   ASSERT_TRUE(reply.ok()) << reply.status().message();
   consumer.request.has_started_at_latest |= consumer.request.start == StartPosition::kLatest;
@@ -211,25 +259,49 @@ Task<bool> SubscriptionFixture::ConsumeBatch(TestConsumer& consumer) {
   consumer.request.start_epoch = result->start_epoch;
   consumer.request.deleted_streams = result->deleted_streams;
   std::vector<ReceivedEvent> events;
-  for (const auto& [event, object] : result->events) {
+  for (const auto& [event, object, is_acknowledged] : result->events) {
     EXPECT_EQ(object.has_value(), event.kind == EventKind::kData);
     Version& position = consumer.request.positions[event.name];
-    EXPECT_GT(event.version, position) << event.name;
+    if (event.delivery_count == 1) {
+      EXPECT_GT(event.version, position) << event.name;
+    }
     for (Version skipped = position + 1; skipped < event.version; ++skipped) {
       EXPECT_TRUE(!consumer.request.group.empty() &&
                   GetVersion(event.name, skipped).is_acknowledged)
           << event.name << " skipped version " << skipped;
     }
     position = event.last_version;
-    events.push_back({event.name, event.version, event.last_version, event.kind});
+    events.push_back({event.name, event.version, event.last_version, event.kind, event.delivery_count});
   }
   consumer.events.insert(consumer.events.end(), events.begin(), events.end());
   if (!events.empty()) consumer.batch_sizes.push_back(events.size());
   for (const ReceivedEvent& event : events) {
-    if (consumer.processing_time > 0s) co_await Sleep(loop_, consumer.processing_time);
+    if (consumer.thread_count > 0) {
+      consumer.thread_end_times.resize(consumer.thread_count);
+      TimePoint& end_time = *std::ranges::min_element(consumer.thread_end_times);
+      consumer.start_times.push_back(std::max(end_time, loop_.GetTime()));
+      end_time = consumer.start_times.back() + DrawProcessingTime(consumer);
+      consumer.tasks.Spawn(AcknowledgeAt(end_time, event));
+      continue;
+    }
+    consumer.start_times.push_back(loop_.GetTime());
+    if (consumer.processing_time > 0s) co_await Sleep(loop_, DrawProcessingTime(consumer));
     if (consumer.acknowledges && !consumer.request.group.empty()) Acknowledge(event);
   }
   co_return result->has_ended;
+}
+
+Duration SubscriptionFixture::DrawProcessingTime(const TestConsumer& consumer) {
+  const double noise = consumer.processing_noise;
+  if (noise == 0) return consumer.processing_time;
+  std::mt19937_64 random(loop_.GenerateRandom());
+  return FromSeconds(ToSeconds(consumer.processing_time) *
+                     std::lognormal_distribution(-noise * noise / 2, noise)(random));
+}
+
+Task<> SubscriptionFixture::AcknowledgeAt(TimePoint time, ReceivedEvent event) {
+  co_await Sleep(loop_, loop_.GetTimeUntil(time));
+  Acknowledge(event);
 }
 
 Task<> SubscriptionFixture::ConsumeEvents(TestConsumer& consumer) {
@@ -255,7 +327,10 @@ void SubscriptionFixture::StartMembers(size_t member_count, const std::string& p
 }
 
 void SubscriptionFixture::ClearEvents() {
-  for (TestConsumer& consumer : consumers_) consumer.events.clear();
+  for (TestConsumer& consumer : consumers_) {
+ consumer.events.clear();
+ consumer.start_times.clear();
+ }
 }
 
 }  // namespace rostrum

@@ -23,6 +23,7 @@ class FakeEventSource : public EventSource {
     uint64_t size = 0;
     EventKind kind = EventKind::kData;
     bool is_acknowledged = false;  // By every group.
+    ObjectId object;
   };
 
   explicit FakeEventSource(const ClusterMap& map) : map_(map) {}
@@ -48,6 +49,7 @@ struct ReceivedEvent {
   Version version = 0;
   Version last_version = version;
   EventKind kind = EventKind::kData;
+  uint32_t delivery_count = 1;
 
   bool operator==(const ReceivedEvent&) const = default;
 };
@@ -58,6 +60,11 @@ struct TestConsumer {
   session::SubscribeRequest request;  // Has the current positions.
   bool acknowledges = true;
   Duration processing_time{};
+  double processing_noise = 0;  // The standard deviation of its logarithm.
+  // If set, it processes events in a pool of this many threads, and polls meanwhile.
+  size_t thread_count = 0;
+  std::vector<TimePoint> thread_end_times;
+  std::vector<TimePoint> start_times;  // When the processing of each event began.
   std::vector<ReceivedEvent> events;
   std::vector<size_t> batch_sizes;
   bool has_ended = false;
@@ -74,7 +81,11 @@ class SubscriptionFixture : public testing::Test {
   void CloseStream(const std::string& stream);
   void DeleteStream(const std::string& stream);
 
-  void CommitVersion(const std::string& name, uint64_t size = 100, size_t producer_index = 0);
+  void CommitVersion(const std::string& name, uint64_t size = 100, size_t producer_index = 0,
+                     ObjectId object = {});
+  // Asks for the consumers, sends the object through the first one's link, and commits it.
+  void StartPut(const std::string& name, uint64_t size, size_t producer_index);
+  std::vector<std::string> ListProblems();
   // Commits one version of "<stream>/0" to "<stream>/<name_count - 1>". Node i produces name i.
   void CommitBurst(const std::string& stream, size_t name_count, uint64_t size = 100);
   void Acknowledge(const ReceivedEvent& event);
@@ -100,10 +111,14 @@ class SubscriptionFixture : public testing::Test {
   std::map<std::string, ErrorCode> open_errors_;  // By name.
   std::set<std::string> stalled_names_;           // Their objects do not arrive.
   uint64_t prefetched_bytes_ = 0;
+  std::map<NodeId, double> link_rates_;  // Bytes per second into a node. Others take no time.
+  uint64_t transferred_bytes_ = 0;       // Through those links.
+  GroupTunables tunables_;
+  session::SubscribeRequest request_defaults_;  // For the options of a queue.
 
  private:
   struct Node {
-    Node(SimulatedNetwork& network, NodeId id);
+    Node(SimulatedNetwork& network, NodeId id, const GroupTunables& tunables);
 
     Rpc& rpc;
     ClusterView view;
@@ -119,8 +134,12 @@ class SubscriptionFixture : public testing::Test {
   Shard& GetShard(std::string_view name) { return shards_[ToInteger(map_.GetShard(name))]; }
   void PublishSnapshot();
   void PublishMap();
-  Task<> PrefetchObject(VersionRecord record);
-  Task<Result<OpenedObject>> OpenObject(VersionRecord record);
+  Task<> RunPut(std::string name, uint64_t size, size_t producer_index);
+  Task<> TransferObject(NodeId node, ObjectId object, uint64_t size);
+  Task<> PrefetchObject(NodeId node, VersionRecord record);
+  Task<Result<OpenedObject>> OpenObject(NodeId node, VersionRecord record);
+  Duration DrawProcessingTime(const TestConsumer& consumer);
+  Task<> AcknowledgeAt(TimePoint time, ReceivedEvent event);
   Task<bool> ConsumeBatch(TestConsumer& consumer);
   Task<> ConsumeEvents(TestConsumer& consumer);
 
@@ -128,6 +147,11 @@ class SubscriptionFixture : public testing::Test {
   ClusterSnapshot snapshot_;
   std::deque<Node> nodes_;
   std::deque<Shard> shards_;
+  uint64_t object_count_ = 0;
+  std::map<NodeId, TimePoint> link_free_times_;
+  std::map<std::pair<NodeId, ObjectId>, TimePoint> arrival_times_;
+  std::map<std::string, uint64_t> started_put_counts_;
+  TaskGroup puts_;
 
  protected:
   std::deque<TestConsumer> consumers_;  // Destroyed before the nodes.

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_view.h"
+#include "directory/subscription/member_model.h"
+#include "directory/subscription/pattern_index.h"
+
+namespace rostrum {
+
+// Balances one group, from the reports of its members' nodes. It has three rules:
+//  - A put that asks stays with its name's owner, unless that would finish well after an even split.
+//  - Queued versions go to a member that would finish them clearly sooner.
+//  - Future versions of a name go to another member if that makes the weighted loads more even.
+//
+// All of this is soft state. Without an assigner, names stay where they are, and the shards hash
+// new ones. See journal/group-assigner.md.
+class GroupAssigner {
+ public:
+  GroupAssigner(EventLoop& loop, const ClusterView& view, const GroupTunables& tunables,
+                std::string group)
+      : loop_(loop), view_(view), tunables_(tunables), group_(std::move(group)) {}
+
+  Result<MemberAdvice> AcceptReport(ReportMemberRequest report);
+  void RemoveMember(SubscriptionId id, uint32_t attempt);
+  // Removes the members that have stopped reporting, and the plans whose puts seem to have failed.
+  void RemoveExpiredEntries();
+  bool IsEmpty() const { return members_.empty(); }
+
+  // Returns no value if no responsive member matches the name.
+  std::optional<SubscriptionId> PlanVersion(const PlanVersionRequest& request);
+
+  // The member's next report removes it. Returns false for an unknown one.
+  bool BeginEviction(SubscriptionId id);
+  bool IsEvicting(SubscriptionId id) const { return evicted_members_.contains(id); }
+  std::vector<MemberSummary> ListMembers();
+  // Returns one sentence for each of the first members that delay versions.
+  std::vector<std::string> ListProblems();
+
+ private:
+  struct Plan {
+    SubscriptionId member{};
+    uint64_t size = 0;
+    TimePoint expiry;
+  };
+  using PlanMap = std::map<ObjectId, Plan>;
+
+  struct Work {
+    double version_count = 0;
+    double byte_count = 0;  // Of the planned versions that have not arrived.
+  };
+
+  // Computed over all members, at most once per report interval.
+  struct Summary {
+    MemberSpeeds median;
+    double version_rate = 0;  // The sums of the members' speeds, per second.
+    double byte_rate = 0;
+    double min_load = 0;  // Relative to the weights, among those that can take names.
+    double mean_load = 0;
+    TimePoint expiry;
+  };
+
+  struct Candidate {
+    MemberModel* member = nullptr;
+    MemberForecast forecast;
+  };
+
+  MemberModel* FindMember(SubscriptionId id);
+  void EraseMember(SubscriptionId id);
+  PlanMap::iterator RemovePlan(PlanMap::iterator plan, std::optional<SubscriptionId> receiver);
+  bool IsAvailable(const MemberModel& member) const;
+  bool IsInDomainOf(const MemberModel& member, NodeId producer) const;
+  void RefreshSummary();
+  // Returns the available members that match `name`, or a sample of them in a large group.
+  std::vector<Candidate> ListCandidates(std::string_view name);
+
+  void RecordPeakWork();
+  // Returns when the last version of a burst would finish if the members shared it ideally.
+  double PredictEvenSplit(double size) const;
+  MemberModel* ChoosePlannedMember(const PlanVersionRequest& request, MemberModel* owner);
+  void RecordRelief(MemberModel& member);
+
+  void MoveBacklog(MemberModel& source, const std::vector<BacklogOffer>& offers,
+                   std::vector<NameMove>& moves);
+  double GetRequiredGain(const BacklogOffer& offer, const MemberForecast& destination,
+                         double source_finish) const;
+  void MoveNames(MemberModel& source, const std::vector<NameOffer>& offers,
+                 std::vector<NameMove>& moves);
+
+  EventLoop& loop_;
+  const ClusterView& view_;
+  const GroupTunables& tunables_;
+  std::string group_;
+  std::map<SubscriptionId, MemberModel> members_;
+  std::set<SubscriptionId> evicted_members_;
+  PatternIndex patterns_;
+  PlanMap plans_;
+  Summary summary_;
+  uint64_t completion_count_ = 0;
+  double typical_size_ = 0;  // Of the planned versions.
+  Work work_;
+  std::array<Work, 2> peak_work_;  // In the current and the previous period with plans.
+  TimePoint peak_period_end_;
+};
+
+}  // namespace rostrum

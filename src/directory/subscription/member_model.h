@@ -1,0 +1,119 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <string>
+
+#include "directory/subscription/completion_meter.h"
+#include "directory/subscription/group_tunables.h"
+#include "protocol/group_messages.h"
+
+namespace rostrum {
+
+// The speeds of a typical member, which stand in for those that are unknown. 0 is unknown.
+struct MemberSpeeds {
+  double service_seconds = 0;
+  double seconds_per_byte = 0;
+};
+
+// When a member will be done with its work. All times are in seconds from now.
+struct MemberForecast {
+  // Returns when it would finish `version_count` further versions that still have to receive
+  // `byte_count` bytes, if it cannot start them before `start_time`.
+  double PredictFinish(double version_count, double byte_count, double start_time = 0) const {
+    const double transfer_time = byte_count * speeds.seconds_per_byte;
+    const double first_arrival =
+        byte_count > 0 ? receive_backlog + transfer_time / version_count : 0;
+    const double last_arrival = byte_count > 0 ? receive_backlog + transfer_time : 0;
+    return std::max(std::max({compute_backlog, first_arrival, start_time}) +
+                        version_count * speeds.service_seconds,
+                    last_arrival + speeds.service_seconds);
+  }
+  // Returns the time that one version of `size` takes from the member's bottleneck.
+  double GetCost(double size) const {
+    return std::max(speeds.service_seconds, size * speeds.seconds_per_byte);
+  }
+
+  MemberSpeeds speeds;
+  double current_remainder = 0;  // Of the version in progress.
+  double compute_backlog = 0;    // Of all its versions, the planned ones included.
+  double receive_backlog = 0;
+  bool is_idle = false;     // It waits in a poll, and has no work.
+  bool is_overdue = false;  // It has completed nothing for much longer than usual.
+};
+
+// What a group's assigner knows about one member: a server with a link in front of it.
+class MemberModel {
+ public:
+  MemberModel(SubscriptionId id, uint32_t attempt, MemberDescription description,
+              const GroupTunables& tunables)
+      : id_(id),
+        attempt_(attempt),
+        description_(std::move(description)),
+        tunables_(tunables),
+        receive_meter_(tunables.averaging_time) {}
+
+  SubscriptionId id() const { return id_; }
+  uint32_t attempt() const { return attempt_; }
+  const MemberDescription& description() const { return description_; }
+  const MemberState& state() const { return state_; }
+  TimePoint report_time() const { return report_time_; }
+  uint32_t weight() const { return weight_; }
+
+  // `group_completion_count` counts the versions that all members have completed.
+  void SetState(const MemberState& state, uint64_t group_completion_count, TimePoint now);
+  // Forgets the speeds of a member without work that others have long overtaken, so that it gets
+  // another chance.
+  void ForgetOutdatedSpeeds(uint64_t min_group_completion_count, TimePoint now);
+  void UpdateWeight(const MemberSpeeds& median, double typical_size, TimePoint now);
+
+  void AddPlan(uint64_t size, TimePoint now);
+  void RemovePlan(uint64_t size, bool has_arrived, TimePoint now);
+  // Counts versions that are on their way from another member.
+  void ExpectWorkUntil(TimePoint finish_time) { expected_finish_time_ = finish_time; }
+  // Counts a change of its names that its reports do not show yet.
+  void AdjustLoad(double rate, TimePoint now);
+  // It has lost a version because it would have been late.
+  void RecordRelief(bool had_fair_share, TimePoint now);
+
+  MemberSpeeds GetOwnSpeeds() const;
+  MemberForecast Forecast(const MemberSpeeds& median, TimePoint now) const;
+  // Returns its load, with `added_rate`, relative to its weight.
+  double GetRelativeLoad(double added_rate = 0) const {
+    return (static_cast<double>(state_.load) + load_adjustment_ + added_rate) *
+           kDefaultMemberWeight / weight_;
+  }
+  bool IsOnProbation(TimePoint now) const { return now < probation_end_time_; }
+  // Returns the evidence that it delays versions, as the predicate of a sentence, or "".
+  std::string DescribeProblem(const MemberSpeeds& median, double typical_size, TimePoint now) const;
+  // Returns its state as of `now`, without the node's name and the problem.
+  MemberSummary Summarize(TimePoint now) const;
+
+ private:
+  double GetBusySeconds(TimePoint now) const {
+    return state_.busy_time ? ToSeconds(*state_.busy_time + (now - report_time_)) : 0;
+  }
+
+  SubscriptionId id_;
+  uint32_t attempt_;
+  MemberDescription description_;
+  const GroupTunables& tunables_;
+  MemberState state_;
+  TimePoint report_time_;
+  uint32_t weight_ = kDefaultMemberWeight;
+
+  CompletionMeter receive_meter_;  // Busy from a plan until its object has arrived.
+  uint64_t planned_bytes_ = 0;
+  uint64_t plan_count_ = 0;
+  TimePoint expected_finish_time_;
+  double load_adjustment_ = 0;
+  TimePoint load_adjustment_expiry_;
+
+  bool has_current_speeds_ = true;
+  TimePoint completion_time_;
+  uint64_t group_completion_count_ = 0;  // At `completion_time_`.
+  std::optional<TimePoint> relief_time_;
+  TimePoint probation_end_time_;
+};
+
+}  // namespace rostrum

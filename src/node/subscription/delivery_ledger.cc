@@ -1,0 +1,197 @@
+#include "node/subscription/delivery_ledger.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace rostrum {
+namespace {
+
+constexpr size_t kMaxTrackedDeliveryCount = 65536;
+// Bounds the size of a notice, and the time of one call.
+constexpr size_t kMaxListedDeliveryCount = 1024;
+
+}  // namespace
+
+void DeliveryLedger::RecordDelivery(const ShardEvent& event, bool is_first_of_poll) {
+  AddDelivery(event, ++sequence_, /*is_restored=*/false);
+  if (is_first_of_poll) certain_sequence_ = sequence_;
+}
+
+void DeliveryLedger::RestoreDelivery(const ShardEvent& event) {
+  AddDelivery(event, sequence_, /*is_restored=*/true);
+}
+
+void DeliveryLedger::AddDelivery(const ShardEvent& event, uint64_t sequence, bool is_restored) {
+  if (!tracks_all_deliveries_ && deliveries_.size() >= kMaxTrackedDeliveryCount) {
+    EraseDelivery(deliveries_by_sequence_.begin()->second);
+  }
+  const auto [delivery, is_new] = deliveries_.try_emplace(
+      {event.name, event.version},
+      Delivery{event.last_version, loop_.GetTime(), sequence, event.delivery_count, is_restored});
+  if (is_new) deliveries_by_sequence_.emplace_hint(deliveries_by_sequence_.end(), sequence, delivery);
+}
+
+DeliveryLedger::DeliveryMap::iterator DeliveryLedger::EraseDelivery(
+    DeliveryMap::iterator delivery) {
+  auto entry = deliveries_by_sequence_.lower_bound(delivery->second.sequence);
+  while (entry->second != delivery) ++entry;
+  deliveries_by_sequence_.erase(entry);
+  return deliveries_.erase(delivery);
+}
+
+const DeliveryLedger::Delivery* DeliveryLedger::FindFirstDelivery(const std::string& name) const {
+  const auto delivery = deliveries_.lower_bound({name, 0});
+  return delivery != deliveries_.end() && delivery->first.first == name ? &delivery->second
+                                                                        : nullptr;
+}
+
+void DeliveryLedger::RecordAcknowledgements(const std::vector<AckNotice>& notices) {
+  size_t event_count = 0;
+  for (const AckNotice& notice : notices) {
+    event_count += CompleteDeliveries(notice.name, {0, notice.floor});
+    if (notice.last_version > notice.floor) {
+      event_count += CompleteDeliveries(notice.name, {notice.first_version, notice.last_version});
+    }
+    if (!kept_names_.empty() && !IsHeld(notice.name)) kept_names_.erase(notice.name);
+  }
+  if (event_count == 0) return;
+  acknowledgement_time_ = loop_.GetTime();
+  meter_.RecordCompletion(static_cast<double>(event_count), acknowledgement_time_);
+}
+
+size_t DeliveryLedger::CompleteDeliveries(const std::string& name, VersionRange range) {
+  size_t event_count = 0;
+  for (auto delivery = deliveries_.lower_bound({name, range.first});
+       delivery != deliveries_.end() && delivery->first.first == name &&
+       delivery->second.last_version <= range.last;
+       delivery = EraseDelivery(delivery), ++event_count) {
+    hold_times_[completed_count_++ % hold_times_.size()] = loop_.GetTime() - delivery->second.time;
+  }
+  return event_count;
+}
+
+std::vector<FailedDelivery> DeliveryLedger::TakeBackDeliveries(const std::string& name,
+                                                               Version version) {
+  std::vector<FailedDelivery> failures;
+  for (auto delivery = deliveries_.lower_bound({name, version});
+       delivery != deliveries_.end() && delivery->first.first == name;
+       delivery = EraseDelivery(delivery)) {
+    const Version held_version = delivery->first.second;
+    const bool is_failed = held_version == version;
+    if (is_failed || (delivery->second.sequence <= certain_sequence_ &&
+                      failures.size() < kMaxListedDeliveryCount)) {
+      failures.push_back({name, held_version, delivery->second.delivery_count, is_failed});
+    }
+  }
+  meter_.DiscardPendingTime(loop_.GetTime());
+  return failures;
+}
+
+void DeliveryLedger::ForgetName(const std::string& name) {
+  auto delivery = deliveries_.lower_bound({name, 0});
+  while (delivery != deliveries_.end() && delivery->first.first == name) {
+    delivery = EraseDelivery(delivery);
+  }
+  withheld_times_.erase(name);
+  kept_names_.erase(name);
+}
+
+void DeliveryLedger::UpdateBusyTime(bool has_other_work) {
+  meter_.SetBusy(has_other_work || !deliveries_.empty(), loop_.GetTime());
+}
+
+std::optional<DeliveryLedger::HeldEvent> DeliveryLedger::FindOldestEvent() const {
+  if (deliveries_.empty()) return std::nullopt;
+  const auto& [key, delivery] = *deliveries_by_sequence_.begin()->second;
+  return HeldEvent{key.first, key.second, delivery.time};
+}
+
+std::optional<DeliveryLedger::HeldEvent> DeliveryLedger::FindLaggingName(Duration min_age) const {
+  constexpr size_t kMaxInspectedCount = 64;
+  for (const auto& [sequence, delivery] :
+       deliveries_by_sequence_ | std::views::take(kMaxInspectedCount)) {
+    if (!loop_.HasPassed(delivery->second.time + min_age)) break;
+    const auto& [name, version] = delivery->first;
+    const auto next = std::next(delivery);
+    if (next != deliveries_.end() && next->first.first == name && !IsWithheld(name)) {
+      return HeldEvent{name, version, delivery->second.time};
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<FailedDelivery> DeliveryLedger::ListCertainDeliveries() const {
+  std::vector<FailedDelivery> failures;
+  for (const auto& [sequence, delivery] : deliveries_by_sequence_) {
+    if (sequence > certain_sequence_ || failures.size() >= kMaxListedDeliveryCount) break;
+    // A subscription that is about to resume has returned no event, and keeps the restored ones.
+    if (delivery->second.is_restored && certain_sequence_ == 0) continue;
+    failures.push_back(
+        {delivery->first.first, delivery->first.second, delivery->second.delivery_count});
+  }
+  return failures;
+}
+
+void DeliveryLedger::SetWithheld(const std::string& name, bool is_withheld) {
+  if (is_withheld) {
+    withheld_times_.try_emplace(name, loop_.GetTime());
+  } else {
+    withheld_times_.erase(name);
+  }
+}
+
+void DeliveryLedger::ForgetWithheldNames(const std::function<bool(const std::string&)>& filter) {
+  std::erase_if(withheld_times_, [&](const auto& entry) { return filter(entry.first); });
+}
+
+// The median ignores the long time that follows a pause of the producers.
+Duration DeliveryLedger::GetUsualHoldTime() const {
+  if (completed_count_ == 0) return tunables_.max_queue_time / 2;
+  auto hold_times = hold_times_;
+  const size_t count = std::min<size_t>(completed_count_, hold_times.size());
+  std::nth_element(hold_times.data(), &hold_times[count / 2], hold_times.data() + count);
+  return std::max(hold_times[count / 2], tunables_.min_gain);
+}
+
+std::vector<std::string> DeliveryLedger::TakeOverdueNames() {
+  const TimePoint now = loop_.GetTime();
+  const Duration max_hold_time =
+      FromSeconds(tunables_.overdue_factor * ToSeconds(GetUsualHoldTime()));
+  std::vector<std::string> names;
+  std::erase_if(withheld_times_, [&](const auto& entry) {
+    const auto& [name, withheld_time] = entry;
+    const Delivery* delivery = FindFirstDelivery(name);
+    const bool is_overdue =
+        now >= (delivery == nullptr ? withheld_time : delivery->time) + max_hold_time ||
+        now >= std::max(withheld_time, acknowledgement_time_) + tunables_.max_handover_wait;
+    if (is_overdue) names.push_back(name);
+    return is_overdue;
+  });
+  for (const std::string& name : names) {
+    if (!IsHeld(name)) continue;
+    if (loop_.HasPassed(kept_expiry_)) kept_names_.clear();
+    if (kept_names_.empty()) first_kept_time_ = now;
+    kept_names_.insert(name);
+    const Duration pause = std::max(tunables_.averaging_time, 4 * max_hold_time);
+    handover_resume_time_ = now + pause;
+    kept_expiry_ = now + 3 * pause;
+  }
+  return names;
+}
+
+void DeliveryLedger::DescribeState(MemberState& state) const {
+  const TimePoint now = loop_.GetTime();
+  state.held_count = deliveries_.size();
+  state.completed_count = completed_count_;
+  if (meter_.IsBusy()) state.busy_time = meter_.GetPendingTime(now);
+  state.service_time = FromSeconds(meter_.GetSecondsPerUnit());
+  if (!kept_names_.empty() && now < kept_expiry_) {
+    state.kept_name_count = kept_names_.size();
+    state.kept_time = now - first_kept_time_;
+  }
+  if (!deliveries_.empty()) {
+    state.oldest_held_age = now - deliveries_by_sequence_.begin()->second->second.time;
+  }
+}
+
+}  // namespace rostrum

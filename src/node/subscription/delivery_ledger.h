@@ -1,0 +1,117 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "directory/subscription/completion_meter.h"
+#include "directory/subscription/group_tunables.h"
+#include "protocol/group_messages.h"
+#include "protocol/version_set.h"
+
+namespace rostrum {
+
+// The events that a group member holds, that is, has received and not acknowledged, and what they
+// show about its speed. The shards report the acknowledgements, whoever has made them.
+class DeliveryLedger {
+ public:
+  struct HeldEvent {
+    std::string name;
+    Version version = 0;
+    TimePoint delivery_time;
+  };
+
+  DeliveryLedger(EventLoop& loop, const GroupTunables& tunables)
+      : loop_(loop), tunables_(tunables), meter_(tunables.averaging_time) {}
+
+  // Otherwise the ledger forgets the oldest events of a member that holds very many.
+  void TrackAllDeliveries() { tracks_all_deliveries_ = true; }
+
+  void RecordDelivery(const ShardEvent& event, bool is_first_of_poll);
+  // Adds an event that the client received through another registration, unless it is known.
+  void RestoreDelivery(const ShardEvent& event);
+  void RecordAcknowledgements(const std::vector<AckNotice>& notices);
+  // Removes the name's events from `version`, which has failed.
+  std::vector<FailedDelivery> TakeBackDeliveries(const std::string& name, Version version);
+  // The name has gone to another member.
+  void ForgetName(const std::string& name);
+  // A member is busy while it holds an event, or `has_other_work`.
+  void UpdateBusyTime(bool has_other_work);
+  void DiscardBusyTime() { meter_.DiscardPendingTime(loop_.GetTime()); }
+
+  size_t held_count() const { return deliveries_.size(); }
+  bool IsHeld(const std::string& name) const { return FindFirstDelivery(name) != nullptr; }
+  // False if the member has since received the version again, after `delivery_count`.
+  bool IsHeld(const std::string& name, Version version, uint32_t delivery_count) const {
+    const auto entry = deliveries_.find({name, version});
+    return entry != deliveries_.end() && entry->second.delivery_count <= delivery_count;
+  }
+  uint64_t delivery_count() const { return sequence_; }
+  std::optional<HeldEvent> FindOldestEvent() const;
+  // Returns a name of which the member holds several events, the first for `min_age`.
+  std::optional<HeldEvent> FindLaggingName(Duration min_age) const;
+
+  void SetReturnedEventCount(uint64_t count) { certain_sequence_ = count; }
+  // Returns the first held events that the client's polls are known to have returned.
+  std::vector<FailedDelivery> ListCertainDeliveries() const;
+
+  // A handover of a withheld name waits for this member's acknowledgements.
+  void SetWithheld(const std::string& name, bool is_withheld);
+  void ForgetWithheldNames(const std::function<bool(const std::string&)>& filter);
+  bool HasWithheldNames() const { return !withheld_times_.empty(); }
+  bool IsWithheld(const std::string& name) const { return withheld_times_.contains(name); }
+  // Returns the withheld names that a member which polls now seems unable to finish without their
+  // next versions. It keeps them.
+  std::vector<std::string> TakeOverdueNames();
+  // False for a while after the member has kept a name, since another handover would wait in vain.
+  bool CanHandOverHeldNames() const { return loop_.HasPassed(handover_resume_time_); }
+
+  // Sets the fields that concern held events.
+  void DescribeState(MemberState& state) const;
+
+ private:
+  using Key = std::pair<std::string, Version>;
+  struct Delivery {
+    Version last_version = 0;
+    TimePoint time;
+    uint64_t sequence = 0;
+    uint32_t delivery_count = 0;
+    bool is_restored = false;
+  };
+  using DeliveryMap = std::map<Key, Delivery>;
+
+  const Delivery* FindFirstDelivery(const std::string& name) const;
+  void AddDelivery(const ShardEvent& event, uint64_t sequence, bool is_restored);
+  DeliveryMap::iterator EraseDelivery(DeliveryMap::iterator delivery);
+  // Returns the number of events within `range` that it has removed.
+  size_t CompleteDeliveries(const std::string& name, VersionRange range);
+  // Returns the usual time from a delivery to its acknowledgement.
+  Duration GetUsualHoldTime() const;
+
+  EventLoop& loop_;
+  const GroupTunables& tunables_;
+  bool tracks_all_deliveries_ = false;
+  DeliveryMap deliveries_;
+  std::multimap<uint64_t, DeliveryMap::iterator> deliveries_by_sequence_;
+  uint64_t sequence_ = 0;          // Counts the deliveries.
+  uint64_t certain_sequence_ = 0;  // The later ones may still be in the client's buffer.
+
+  CompletionMeter meter_;
+  uint64_t completed_count_ = 0;
+  std::array<Duration, 7> hold_times_{};  // Of the last completed events.
+  TimePoint acknowledgement_time_ = loop_.GetTime();
+
+  std::map<std::string, TimePoint> withheld_times_;
+  std::set<std::string> kept_names_;  // Until they are fully acknowledged.
+  TimePoint first_kept_time_;
+  TimePoint handover_resume_time_;
+  TimePoint kept_expiry_;
+};
+
+}  // namespace rostrum

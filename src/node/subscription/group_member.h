@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/future.h"
+#include "node/subscription/subscription_channel.h"
+#include "protocol/session_messages.h"
+
+namespace rostrum {
+
+// Represents one subscription in its group: reports to the GroupAssigner, passes its advice on to
+// the shards, and returns the events that have reached their `ack_timeout`.
+//
+// Only this node knows which events the client has not received. So it gives names away itself,
+// and no move can repeat a version.
+class GroupMember {
+ public:
+  using ChannelMap = std::map<GroupId, SubscriptionChannel>;
+
+  GroupMember(const ChannelContext& context, ChannelMap& channels, const GroupTunables& tunables,
+              const session::SubscribeRequest& request, std::function<void()> on_eviction);
+  GroupMember(const GroupMember&) = delete;
+  GroupMember& operator=(const GroupMember&) = delete;
+  ~GroupMember() { LeaveAssigner(); }
+
+  Task<bool> WaitForFirstAdvice(TimePoint deadline) const { return first_advice_.Wait(deadline); }
+  // Stops the reports. `ack_timeout` stays in effect.
+  void LeaveAssigner();
+
+  // Call it whenever a poll looks for events. Returns the time of the next call, if the poll lasts.
+  TimePoint RecordPoll();
+  // The poll blocks, although the member could take an event.
+  void BeginWait();
+  // `is_idle` means that it could have taken one, but returns none.
+  void EndPoll(bool is_idle);
+  void OnObjectArrived(ObjectId object);
+  void OnStateChanged();
+
+ private:
+  GroupId GetAssignerShard() const { return context_.view.map().GetShard(context_.spec.group); }
+  SubscriptionChannel* FindChannel(const std::string& name);
+
+  Task<> RunReports();
+  Task<> WatchAssigner();
+  Task<> EnforceAckTimeout(Duration ack_timeout);
+  MemberState MeasureState() const;
+  // Returns the time of the next report if nothing changes.
+  TimePoint GetNextReportTime() const;
+  bool HasSignificantChange() const;
+  ReportMemberRequest BuildReport();
+  std::vector<BacklogOffer> ListBacklogOffers();
+  std::vector<NameOffer> ListNameOffers();
+  void ApplyAdvice(MemberAdvice advice);
+
+  EventLoop& loop_;
+  const ChannelContext& context_;
+  ChannelMap& channels_;
+  const GroupTunables& tunables_;
+  MemberDescription description_;
+  std::function<void()> on_eviction_;
+
+  bool is_waiting_ = false;
+  std::optional<TimePoint> poll_time_;
+  TimePoint idle_end_time_;
+  TimePoint next_overdue_check_time_;
+  TimePoint next_lagging_offer_time_;
+  std::vector<ObjectId> arrived_objects_;
+
+  bool is_registered_ = false;
+  bool has_left_ = false;
+  bool needs_prompt_report_ = false;
+  MemberState reported_state_;
+  TimePoint report_time_;
+  MemberAdvice advice_;
+  size_t max_offer_count_;
+  Future<bool> first_advice_;
+  Notifier changed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace rostrum

@@ -1,0 +1,221 @@
+// Messages of a group's assigner, which runs on the leader of the shard that the group's name
+// hashes to, and those with which an operator inspects and corrects a group.
+//
+// The assigner only advises. Each name's shard remains the authority for its deliveries.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/parking_messages.h"
+#include "protocol/subscription_messages.h"
+
+namespace rostrum {
+
+// What a member's node measures, over all shards.
+struct MemberState {
+  uint64_t queued_count = 0;     // Events on the node.
+  uint64_t held_count = 0;       // Events that are delivered and not acknowledged.
+  uint64_t completed_count = 0;  // Acknowledged events.
+  bool is_waiting = false;       // The client is blocked in a poll, and can take an event.
+  // For how long it has had work without completing any. It has no value without work.
+  std::optional<Duration> busy_time;
+  Duration service_time{};  // Busy time for each completed event. 0 is unknown.
+  ByteRate load = 0;        // The rate at which its names are published.
+  uint64_t name_count = 0;
+  // Names that could not move, because it polls without acknowledging their earlier versions.
+  uint64_t kept_name_count = 0;
+  Duration kept_time{};  // Since it first kept one of them.
+  Duration oldest_held_age{};
+  std::optional<Duration> last_poll_age;
+};
+
+// A name whose undelivered versions, if it has any, could go to another member.
+struct BacklogOffer {
+  std::string name;
+  uint64_t version_count = 0;
+  uint64_t byte_count = 0;  // Of those that are not inline.
+  Duration wait_time{};
+  bool is_held = false;     // The member has yet to acknowledge an earlier version.
+  bool is_missing = false;  // The first object has not reached the member's node.
+};
+
+// A name whose future versions could go to another member.
+struct NameOffer {
+  std::string name;
+  ByteRate rate = 0;
+  NodeId producer{};
+};
+
+struct NameMove {
+  std::string name;
+  SubscriptionId member{};
+  bool includes_backlog = false;
+};
+
+struct MemberDescription {
+  std::vector<std::string> patterns;
+  NodeId node{};
+  std::string host;
+  uint32_t process_id = 0;
+};
+
+struct MemberAdvice {
+  std::vector<NameMove> moves;
+  uint32_t weight = kDefaultMemberWeight;
+  bool requests_name_offers = false;
+  bool is_evicted = false;
+  uint64_t member_count = 0;
+  Duration median_service_time{};
+};
+
+// Fails with kNotFound if the assigner does not know the attempt and `description` has no value.
+struct ReportMemberRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ReportMember"};
+  using Reply = MemberAdvice;
+
+  GroupId shard{};
+  std::string group;
+  SubscriptionId member{};
+  uint32_t attempt = 0;
+  std::optional<MemberDescription> description;
+  MemberState state;
+  std::vector<ObjectId> arrived_objects;  // Since the last report. Inline objects are omitted.
+  std::vector<BacklogOffer> backlog_offers;
+  std::vector<NameOffer> name_offers;
+};
+
+struct RemoveMemberNotice {
+  static constexpr MessageType kType{Plane::kConsensus, "RemoveMember"};
+
+  GroupId shard{};
+  std::string group;
+  SubscriptionId member{};
+  uint32_t attempt = 0;
+};
+
+// A shard asks which member should receive a put that has begun. It is idempotent for `object`.
+struct PlanVersionRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "PlanVersion"};
+  using Reply = std::optional<SubscriptionId>;
+
+  GroupId shard{};
+  std::string group;
+  std::string name;
+  ObjectId object;
+  uint64_t size = 0;
+  NodeId producer{};
+  std::optional<SubscriptionId> owner;
+  bool has_backlog = false;  // The name has an unacknowledged version.
+};
+
+// Returns whether `group` has acknowledged the version that had this number at `call_epoch`.
+struct IsAcknowledgedRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "IsAcknowledged"};
+  using Reply = bool;
+
+  GroupId shard{};
+  std::string name;
+  std::string group;
+  Version version = 0;
+  Epoch call_epoch{};
+};
+
+struct MemberSummary {
+  SubscriptionId member{};
+  std::string node;
+  std::string host;
+  uint32_t process_id = 0;
+  MemberState state;
+  ByteRate receive_rate = 0;  // 0 is unknown.
+  uint32_t weight = kDefaultMemberWeight;
+  std::string problem;
+};
+
+struct GroupDescription {
+  std::vector<MemberSummary> members;
+  uint64_t parked_count = 0;
+  std::vector<ParkedVersion> parked_versions;  // The first ones of each shard.
+};
+
+// Returns the shard's part of the description.
+struct DescribeGroupRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "DescribeGroup"};
+  using Reply = GroupDescription;
+
+  GroupId shard{};
+  std::string group;
+};
+
+// Returns once the member's node has been told to close it. Fails with kNotFound for an unknown one.
+struct EvictMemberRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "EvictMember"};
+  using Reply = EmptyReply;
+
+  GroupId shard{};
+  std::string group;
+  SubscriptionId member{};
+  Duration wait_time{};
+};
+
+namespace session {
+
+struct IsAcknowledgedRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.IsAcknowledged"};
+  using Reply = bool;
+
+  rostrum::IsAcknowledgedRequest shard_request;
+  Duration timeout{};
+};
+
+// The nack also takes back the name's later events among the first `event_count` that this attempt
+// of the subscription has delivered. The count is 0 if it had no effect.
+struct NackReply {
+  uint32_t attempt = 0;
+  uint64_t event_count = 0;
+};
+
+// Has the name's versions from `version` delivered again. Does nothing unless the subscription is
+// open on this connection and holds that version.
+struct NackRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.Nack"};
+  using Reply = NackReply;
+
+  SubscriptionId subscription{};
+  std::string name;
+  Version version = 0;
+  uint32_t delivery_count = 0;  // Distinguishes the delivery from a later one.
+  Duration timeout{};
+};
+
+struct DescribeGroupRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.DescribeGroup"};
+  using Reply = GroupDescription;
+
+  std::string group;
+  Duration timeout{};
+};
+
+struct EvictMemberRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.EvictMember"};
+  using Reply = EmptyReply;
+
+  std::string group;
+  SubscriptionId member{};
+  Duration timeout{};
+};
+
+// Releases the group's parked versions, of `name` unless that is empty. Returns their number.
+struct RetryParkedRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.RetryParked"};
+  using Reply = uint64_t;
+
+  std::string group;
+  std::string name;
+  Duration timeout{};
+};
+
+}  // namespace session
+}  // namespace rostrum

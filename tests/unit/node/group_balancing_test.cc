@@ -1,0 +1,268 @@
+// Hand-offs in simulated time, beside the best assignment's, while members compute, fail or have
+// uneven links. Each test records its figures as properties.
+#include <gmock/gmock.h>
+
+#include "subscription_fixture.h"
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+struct BurstFigures {
+  double worst_seconds = 0;   // From a burst's start until the processing of a version begins.
+  double moved_fraction = 0;  // Of the versions, those with another member than their predecessor.
+  double byte_ratio = 0;      // Bytes through the members' links for each byte put.
+};
+
+// A burst begins every second, and its puts start within 20 ms.
+class GroupBalancingTest : public SubscriptionFixture {
+ protected:
+  void StartGroup(size_t member_count, Duration processing_time, double noise = 0) {
+    StartCluster(member_count + 4, /*shard_count=*/4, /*domain_count=*/member_count + 4);
+    for (size_t index = 0; index < member_count; ++index) {
+      TestConsumer& consumer = Subscribe(index + 4, {"a/*"}, "g");
+      consumer.processing_time = processing_time;
+      consumer.processing_noise = noise;
+      link_rates_[GetNodeId(index + 4)] = 1e9;
+      StartPolling(consumer);
+    }
+  }
+
+  // Large puts ask for their consumer.
+  void RunBursts(size_t burst_count, size_t name_count, uint64_t size) {
+    for (size_t burst = 0; burst < burst_count; ++burst) {
+      burst_times_.push_back(loop_.GetTime());
+      std::vector<std::pair<uint64_t, size_t>> order;
+      for (size_t index = 0; index < name_count; ++index) {
+        order.emplace_back(loop_.GenerateRandom(), index);
+      }
+      std::ranges::sort(order);
+      for (const auto& [key, index] : order) {
+        const std::string name = fmt::format("a/{}", index);
+        size > kMaxInlineBytes ? StartPut(name, size, index % 4) : CommitVersion(name, size);
+        loop_.RunFor(Duration(20ms) / name_count);
+      }
+      put_count_ += name_count;
+      put_bytes_ += name_count * size;
+      loop_.RunFor(loop_.GetTimeUntil(burst_times_.back() + 1s));
+    }
+  }
+
+  // Lets the members finish, checks that none has repeated a version, and measures the bursts from
+  // `first_burst`.
+  BurstFigures Measure(size_t first_burst, size_t max_repeat_count = 0) {
+    loop_.RunFor(100s);
+    std::map<std::pair<std::string, Version>, const TestConsumer*> receivers;
+    BurstFigures figures{.byte_ratio = static_cast<double>(transferred_bytes_) /
+                                       static_cast<double>(put_bytes_)};
+    size_t event_count = 0;
+    for (const TestConsumer& consumer : consumers_) {
+      event_count += consumer.events.size();
+      for (size_t index = 0; index < consumer.start_times.size(); ++index) {
+        const ReceivedEvent& event = consumer.events[index];
+        receivers[{event.name, event.version}] = &consumer;
+        if (event.version <= first_burst) continue;
+        const Duration delay = consumer.start_times[index] - burst_times_[event.version - 1];
+        figures.worst_seconds = std::max(figures.worst_seconds, ToSeconds(delay));
+      }
+    }
+    EXPECT_EQ(receivers.size(), put_count_);
+    EXPECT_LE(event_count, put_count_ + max_repeat_count);
+    double measured_count = 0;
+    for (const auto& [key, receiver] : receivers) {
+      if (key.second <= std::max<size_t>(first_burst, 1)) continue;
+      ++measured_count;
+      if (receivers.at({key.first, key.second - 1}) != receiver) ++figures.moved_fraction;
+    }
+    figures.moved_fraction /= std::max(measured_count, 1.0);
+    RecordProperty("figures", fmt::format("worst {:.2f} s, moved {:.3f}, bytes {:.3f}",
+                                          figures.worst_seconds, figures.moved_fraction,
+                                          figures.byte_ratio));
+    return figures;
+  }
+
+ private:
+  std::vector<TimePoint> burst_times_;
+  size_t put_count_ = 0;
+  uint64_t put_bytes_ = 0;
+};
+
+enum class MemberFault : uint8_t { kNone, kLeaves, kSlows };
+
+struct ComputeCase {
+  MemberFault fault = MemberFault::kNone;
+  uint64_t size = 0;
+  double noise = 0;
+};
+
+class ComputingGroupTest : public GroupBalancingTest,
+                           public testing::WithParamInterface<ComputeCase> {};
+
+// 60 names on 20 members that are 84% busy. A shared queue starts the last version after 0.84 s, or
+// with 30% noise after about 1.1 s.
+TEST_P(ComputingGroupTest, HandOffsStayLevel) {
+  const auto [fault, size, noise] = GetParam();
+  StartGroup(20, 280ms, noise);
+  RunBursts(5, 60, size);
+  if (fault == MemberFault::kLeaves) Unsubscribe(consumers_[0]);
+  if (fault == MemberFault::kSlows) consumers_[0].processing_time = 400ms;
+  RunBursts(55, 60, size);
+  if (fault == MemberFault::kNone) {
+    EXPECT_THAT(ListProblems(), IsEmpty());
+  }
+  const BurstFigures figures = Measure(5, /*max_repeat_count=*/fault == MemberFault::kLeaves);
+  EXPECT_LE(figures.worst_seconds, 1.5 * (noise > 0.1 ? 1.1 : 0.84));
+  if (fault == MemberFault::kNone) {
+    EXPECT_LE(figures.byte_ratio, 1.05);
+  }
+  if (fault == MemberFault::kNone && noise < 0.1) {
+    EXPECT_EQ(figures.moved_fraction, 0);
+  }
+}
+
+std::vector<ComputeCase> ListComputeCases() {
+  std::vector<ComputeCase> cases;
+  for (const MemberFault fault : {MemberFault::kNone, MemberFault::kLeaves, MemberFault::kSlows}) {
+    for (const uint64_t size : {1000, 30'000'000}) {
+      for (const double noise : {0.02, 0.3}) cases.push_back({fault, size, noise});
+    }
+  }
+  return cases;
+}
+
+INSTANTIATE_TEST_SUITE_P(Cases, ComputingGroupTest, testing::ValuesIn(ListComputeCases()),
+                         [](const auto& info) {
+                           return fmt::format(
+                               "{}{}{}",
+                               std::array{"Steady", "Leaves", "Slows"}[ToInteger(info.param.fault)],
+                               info.param.size > kMaxInlineBytes ? "Large" : "Small",
+                               info.param.noise > 0.1 ? "Noisy" : "");
+                         });
+
+// The best assignment has 2, 3, 4, 4, 5 and 6 names, and takes 0.89 s. The links need 0.8 s.
+TEST_F(GroupBalancingTest, NamesFollowUnevenLinks) {
+  StartGroup(6, 0s);
+  for (size_t index = 0; index < 6; ++index) {
+    link_rates_[GetNodeId(index + 4)] = 6.25e6 + 2.5e6 * static_cast<double>(index);
+  }
+  RunBursts(60, 24, 2'500'000);
+  const BurstFigures figures = Measure(5);
+  EXPECT_LE(figures.worst_seconds, 1.5 * 0.8);
+  EXPECT_LE(figures.byte_ratio, 1.05);
+}
+
+TEST_F(GroupBalancingTest, FirstBurstOfLargePutsIsEven) {
+  StartGroup(200, 0s);
+  for (auto& [node, rate] : link_rates_) rate = 1e9;
+  RunBursts(3, 600, 300'000'000);
+  const BurstFigures figures = Measure(0);
+  EXPECT_LE(figures.worst_seconds, 0.95);
+  EXPECT_EQ(figures.moved_fraction, 0);
+  EXPECT_EQ(figures.byte_ratio, 1);
+}
+
+TEST_F(GroupBalancingTest, SlowLinkIsNamedAndUsedAgainAfterItRecovers) {
+  StartGroup(6, 0s);
+  for (auto& [node, rate] : link_rates_) rate = 12.5e6;
+  RunBursts(5, 18, 2'500'000);
+  link_rates_[GetNodeId(4)] /= 10;
+  RunBursts(5, 18, 2'500'000);
+  EXPECT_THAT(ListProblems(), ElementsAre(HasSubstr("is slow: it receives")));
+  link_rates_[GetNodeId(4)] *= 10;
+  RunBursts(30, 18, 2'500'000);
+  const size_t event_count = consumers_[0].events.size();
+  RunBursts(5, 18, 2'500'000);
+  EXPECT_GE(consumers_[0].events.size() - event_count, 2 * 5);
+  EXPECT_THAT(ListProblems(), IsEmpty());
+  EXPECT_LE(Measure(12).worst_seconds, 1.5 * 0.8);
+}
+
+TEST_F(GroupBalancingTest, SlowMemberIsNamedAndUsedAgainAfterItRecovers) {
+  StartGroup(6, 200ms);
+  RunBursts(5, 18, 1000);
+  consumers_[0].processing_time = 2s;
+  RunBursts(5, 18, 1000);
+  EXPECT_THAT(ListProblems(), ElementsAre(HasSubstr("is slow")));
+  consumers_[0].processing_time = 200ms;
+  RunBursts(30, 18, 1000);
+  const size_t event_count = consumers_[0].events.size();
+  RunBursts(5, 18, 1000);
+  EXPECT_GE(consumers_[0].events.size() - event_count, 2 * 5);
+  EXPECT_THAT(ListProblems(), IsEmpty());
+  Measure(12);
+}
+
+TEST_F(GroupBalancingTest, MembersThatPollForAThreadPoolLoseNames) {
+  StartGroup(20, 280ms);
+  for (TestConsumer& consumer : consumers_) consumer.thread_count = 1;
+  RunBursts(5, 60, 1000);
+  Unsubscribe(consumers_[0]);
+  RunBursts(95, 60, 1000);
+  EXPECT_LE(Measure(20, /*max_repeat_count=*/3).worst_seconds, 2.5);
+}
+
+TEST_F(GroupBalancingTest, MemberThatComputesForMinutesRepeatsNothing) {
+  StartGroup(4, 100ms);
+  RunBursts(3, 12, 1000);
+  consumers_[0].processing_time = 180s;
+  RunBursts(2, 12, 1000);
+  consumers_[0].processing_time = 100ms;
+  const size_t event_count = consumers_[0].events.size();
+  RunBursts(60, 12, 1000);
+  EXPECT_EQ(consumers_[0].events.size(), event_count);
+  // Only the name in progress waits.
+  size_t other_count = 0;
+  for (const TestConsumer& consumer : consumers_) other_count += consumer.events.size();
+  EXPECT_EQ(other_count, 65 * 11 + 4);
+  loop_.RunFor(120s);
+  Measure(0);
+}
+
+// The three fast members and the slow one complete 31 tasks a second.
+TEST_F(GroupBalancingTest, IdleMembersTakeTheTasksOfASlowOne) {
+  StartGroup(4, 100ms);
+  consumers_[0].processing_time = 1s;
+  RunBursts(1, 80, 1000);
+  EXPECT_LE(Measure(0).worst_seconds, 2.6);
+  EXPECT_LE(consumers_[0].events.size(), 3);
+}
+
+// A shard gets a new leader after every fifth burst, and messages are slow.
+class RandomTunablesTest : public GroupBalancingTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RandomTunablesTest, BalancingNeitherRepeatsNorOmits) {
+  for (int count = 0; count < 100 * GetParam(); ++count) loop_.GenerateRandom();
+  const auto draw_time = [&](Duration max_time) {
+    return Duration(1ms) + Duration(loop_.GenerateRandom() % max_time.count());
+  };
+  tunables_ = {.min_report_interval = draw_time(50ms),
+               .idle_report_interval = 100ms + draw_time(2s),
+               .averaging_time = draw_time(10s),
+               .lateness_factor = 1 + ToSeconds(draw_time(500ms)),
+               .min_gain = draw_time(100ms),
+               .plan_timeout = draw_time(200ms),
+               .min_queue_time = draw_time(50ms),
+               .max_queue_time = 51ms + draw_time(200ms),
+               .probation_time = draw_time(5s),
+               .overdue_factor = 1 + ToSeconds(draw_time(2s)),
+               .max_handover_wait = draw_time(5s)};
+  StartGroup(6, 200ms, /*noise=*/1);
+  consumers_[1].thread_count = 1;
+  consumers_[2].thread_count = 3;
+  network_.SetConditions({.min_delay = 10us, .max_delay = draw_time(15ms)});
+  for (size_t round = 0; round < 6; ++round) {
+    consumers_[round].processing_time = draw_time(800ms);
+    RunBursts(5, 24, GetParam() % 2 == 0 ? 1000 : 2'000'000);
+    ChangeLeader(loop_.GenerateRandom() % 4, loop_.GenerateRandom() % 4);
+  }
+  Measure(0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomTunablesTest, testing::Range(0, 20));
+
+}  // namespace
+}  // namespace rostrum
