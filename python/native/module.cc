@@ -6,11 +6,14 @@
 
 #include "acknowledgements.h"
 #include "arguments.h"
+#include "batches.h"
 #include "blocking_call.h"
 #include "buffers.h"
 #include "client/binding_support.h"
 #include "client/put/put_ledger.h"
 #include "conversions.h"
+#include "dlpack_import.h"
+#include "sample_queue_binding.h"
 
 namespace rostrum::python {
 namespace {
@@ -184,14 +187,6 @@ void AckInEpoch(ClientHandle& client, nb::handle name, nb::handle version, nb::h
              ToNumber<uint64_t>("epoch", epoch));
 }
 
-template <bool kIsLost>
-void AckSample(ClientHandle& client, nb::handle name, nb::handle version, nb::handle group,
-               nb::handle epoch, nb::handle timeout) {
-  CallMethod(client, &client::AckSample, timeout, ToText("name", name),
-             ToNumber<Version>("version", version), ToText("group", group),
-             ToNumber<uint64_t>("epoch", epoch), kIsLost);
-}
-
 nb::list ExportRanges(const std::vector<Backlog::Range>& ranges) {
   const nb::handle range_type(reinterpret_cast<PyObject*>(&PyRange_Type));
   nb::list result;
@@ -347,8 +342,6 @@ void BindClient(nb::module_& module) {
   DefineMethod(client, "subscribe", Subscribe);
   DefineMethod(client, "ack", Ack);
   DefineMethod(client, "ack_in_epoch", AckInEpoch);
-  DefineMethod(client, "ack_lost_version", AckSample</*kIsLost=*/true>);
-  DefineMethod(client, "ack_consumed_version", AckSample</*kIsLost=*/false>);
   DefineMethod(client, "get_space_id", GetSpaceId);
   DefineMethod(client, "list_unacknowledged", ListUnacknowledged);
   DefineMethod(client, "retire", Retire);
@@ -399,5 +392,8 @@ NB_MODULE(_native, module) {
   rostrum::python::BindExportedBuffer(module);
   rostrum::python::BindClient(module);
   rostrum::python::BindHandles(module);
+  rostrum::python::BindBatches(module);
+  rostrum::python::BindDlpackImport(module);
+  rostrum::python::BindSampleQueue(module);
   rostrum::python::BindAcknowledgements(module);
 }

@@ -70,6 +70,7 @@ class ShardState {
   Result<uint64_t> Apply(const RetryParkedRequest& request) { return parked_.Apply(request); }
   Result<EmptyReply> Apply(const RestoreNameRequest& request);
   Result<EmptyReply> Apply(const RetireRequest& request);
+  Result<RetireMatchingRequest::Reply> Apply(const RetireMatchingRequest& request);
   Result<RetireAfterStepRequest::Reply> Apply(const RetireAfterStepRequest& request);
   Result<OfferReplicasRequest::Reply> Apply(const OfferReplicasRequest& request);
   Result<EmptyReply> Apply(const ReportBadReplicaRequest& request);
