@@ -262,7 +262,7 @@ nb::tuple ExportEvent(const Event& event) {
   return nb::make_tuple(static_cast<int>(event.kind), event.name, event.version, event.last_version,
                         event.object ? nb::object(ExportObject(*event.object)) : nb::none(),
                         event.step, ExportSequence(event.sequence), event.epoch, event.pattern,
- event.delivery_count);
+                        event.delivery_count);
 }
 
 // Appends the event to `events` instead of returning it, so that the exception of a signal handler

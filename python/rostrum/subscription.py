@@ -113,7 +113,9 @@ def encode_ranges(ranges: Iterable[tuple[str, int | range]]) -> list[tuple[str, 
 
 
 def _decode_event(fields: _native.Event, source: _EventSource) -> Event:
-    kind, name, version, last_version, content, step, sequence, epoch, pattern, delivery_count = fields
+    kind, name, version, last_version, content, step, sequence, epoch, pattern, delivery_count = (
+        fields
+    )
     delivered = (
         None
         if content is None

@@ -37,21 +37,21 @@ Result<GroupDescription> FetchGroupDescription(Client& client, const std::string
 Json ConvertMemberToJson(const MemberSummary& member) {
   const MemberState& state = member.state;
   const bool has_service_time = state.service_time > Duration::zero();
-  return {{"member", FormatMemberId(member.member)},
-          {"host", member.host},
-          {"process_id", member.process_id},
-          {"node", member.node},
-          {"names", state.name_count},
-          {"queued", state.queued_count},
-          {"unacknowledged", state.held_count},
-          {"oldest_age", state.held_count > 0 ? Json(ToSeconds(state.oldest_held_age)) : Json()},
-          {"last_poll", state.last_poll_age ? Json(ToSeconds(*state.last_poll_age)) : Json()},
-          {"acknowledged", state.completed_count},
-          {"versions_per_second",
-           has_service_time ? Json(1 / ToSeconds(state.service_time)) : Json()},
-          {"receive_bytes_per_second", member.receive_rate > 0 ? Json(member.receive_rate) : Json()},
-          {"weight", static_cast<double>(member.weight) / kDefaultMemberWeight},
-          {"problem", member.problem.empty() ? Json() : Json(member.problem)}};
+  return {
+      {"member", FormatMemberId(member.member)},
+      {"host", member.host},
+      {"process_id", member.process_id},
+      {"node", member.node},
+      {"names", state.name_count},
+      {"queued", state.queued_count},
+      {"unacknowledged", state.held_count},
+      {"oldest_age", state.held_count > 0 ? Json(ToSeconds(state.oldest_held_age)) : Json()},
+      {"last_poll", state.last_poll_age ? Json(ToSeconds(*state.last_poll_age)) : Json()},
+      {"acknowledged", state.completed_count},
+      {"versions_per_second", has_service_time ? Json(1 / ToSeconds(state.service_time)) : Json()},
+      {"receive_bytes_per_second", member.receive_rate > 0 ? Json(member.receive_rate) : Json()},
+      {"weight", static_cast<double>(member.weight) / kDefaultMemberWeight},
+      {"problem", member.problem.empty() ? Json() : Json(member.problem)}};
 }
 
 Json ConvertGroupToJson(const std::string& group, const GroupDescription& description) {
@@ -73,18 +73,20 @@ Json ConvertGroupToJson(const std::string& group, const GroupDescription& descri
 
 std::string FormatGroup(const GroupDescription& description) {
   std::vector<TableRow> rows = {{"MEMBER", "HOST", "PID", "NODE", "NAMES", "QUEUED",
-                                 "UNACKNOWLEDGED", "OLDEST", "LAST POLL", "PER VERSION", "RECEIVES"}};
+                                 "UNACKNOWLEDGED", "OLDEST", "LAST POLL", "PER VERSION",
+                                 "RECEIVES"}};
   std::string notes;
   for (const MemberSummary& member : description.members) {
     const MemberState& state = member.state;
     std::string last_poll = state.last_poll_age ? FormatDuration(*state.last_poll_age) : "never";
-    rows.push_back({FormatMemberId(member.member), member.host, std::to_string(member.process_id),
-                    member.node, std::to_string(state.name_count),
-                    std::to_string(state.queued_count), std::to_string(state.held_count),
-                    state.held_count > 0 ? FormatDuration(state.oldest_held_age) : "-",
-                    state.is_waiting ? "now" : std::move(last_poll),
-                    state.service_time > Duration::zero() ? FormatDuration(state.service_time) : "-",
-                    member.receive_rate > 0 ? FormatSize(member.receive_rate) + "/s" : "-"});
+    rows.push_back(
+        {FormatMemberId(member.member), member.host, std::to_string(member.process_id), member.node,
+         std::to_string(state.name_count), std::to_string(state.queued_count),
+         std::to_string(state.held_count),
+         state.held_count > 0 ? FormatDuration(state.oldest_held_age) : "-",
+         state.is_waiting ? "now" : std::move(last_poll),
+         state.service_time > Duration::zero() ? FormatDuration(state.service_time) : "-",
+         member.receive_rate > 0 ? FormatSize(member.receive_rate) + "/s" : "-"});
     if (!member.problem.empty()) {
       notes += fmt::format("member {} {}\n", FormatMemberId(member.member), member.problem);
     }

@@ -18,8 +18,9 @@ void AddCommands(CLI::App& app, std::string_view selected_name) {
   const auto is_selected = [&](CLI::App* command) { return command->get_name() == selected_name; };
   for (const auto add_commands :
        {AddUpCommand, AddDownCommand, AddStatusCommands, AddTopCommand, AddMetricsCommand,
-        AddFileCommands, AddVersionCommands, AddStreamCommands, AddGroupCommands, AddArchiveCommands,
-        AddWorkerCommand, AddRunCommand, AddClusterCommands, AddBenchCommands}) {
+        AddFileCommands, AddVersionCommands, AddStreamCommands, AddGroupCommands,
+        AddArchiveCommands, AddWorkerCommand, AddRunCommand, AddClusterCommands,
+        AddBenchCommands}) {
     add_commands(app);
     if (!app.get_subcommands(is_selected).empty()) return;
   }

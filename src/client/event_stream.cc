@@ -107,7 +107,8 @@ Status EventStream::Subscribe(CallContext& call) {
 bool EventStream::ApplyNacks() {
   std::vector<NackList::Nack> nacks = nacks_->TakeNacks();
   for (NackList::Nack& nack : nacks) {
-    positions_.SetPosition(nack.name, std::min(positions_.GetPosition(nack.name), nack.version - 1));
+    positions_.SetPosition(nack.name,
+                           std::min(positions_.GetPosition(nack.name), nack.version - 1));
     if (nack.reply.attempt + 1 != request_.attempt) continue;
     std::erase_if(events_, [&](const BufferedEvent& buffered) {
       if (!IsTakenBack(nack, buffered.event.name, buffered.number)) return false;
@@ -136,8 +137,8 @@ void EventStream::Unsubscribe(uint64_t returned_event_count) {
   poll_.reset();
   is_subscribed_ = false;
   if (connection_) {
- connection_->Send(session::UnsubscribeNotice{request_.subscription, returned_event_count});
-}
+    connection_->Send(session::UnsubscribeNotice{request_.subscription, returned_event_count});
+  }
 }
 
 Result<std::optional<Event>> EventStream::Poll(CallContext& call) {

@@ -109,9 +109,10 @@ class Subscription::Impl {
     lock.unlock();
     // This one takes effect if the subscription resumes on another node.
     nacks->AddNack({event.name, event.version});
-    const Result<session::NackReply> reply = client_->Call(
-        session::NackRequest{nacks->subscription(), event.name, event.version, event.delivery_count},
-        call);
+    const Result<session::NackReply> reply =
+        client_->Call(session::NackRequest{nacks->subscription(), event.name, event.version,
+                                           event.delivery_count},
+                      call);
     if (reply.ok() && reply->event_count > 0) nacks->AddNack({event.name, event.version, *reply});
     return reply.status();
   }

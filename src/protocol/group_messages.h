@@ -23,6 +23,7 @@ struct MemberState {
   // For how long it has had work without completing any. It has no value without work.
   std::optional<Duration> busy_time;
   Duration service_time{};  // Busy time for each completed event. 0 is unknown.
+  Duration min_hold_time{};  // The shortest recent time from a delivery to its acknowledgement.
   ByteRate load = 0;        // The rate at which its names are published.
   uint64_t name_count = 0;
   // Names that could not move, because it polls without acknowledging their earlier versions.
@@ -55,6 +56,12 @@ struct NameMove {
   bool includes_backlog = false;
 };
 
+// An object that is not inline has reached the member's node.
+struct ObjectArrival {
+  ObjectId object;
+  Duration age{};
+};
+
 struct MemberDescription {
   std::vector<std::string> patterns;
   NodeId node{};
@@ -82,7 +89,7 @@ struct ReportMemberRequest {
   uint32_t attempt = 0;
   std::optional<MemberDescription> description;
   MemberState state;
-  std::vector<ObjectId> arrived_objects;  // Since the last report. Inline objects are omitted.
+  std::vector<ObjectArrival> arrivals;  // Since the last report.
   std::vector<BacklogOffer> backlog_offers;
   std::vector<NameOffer> name_offers;
 };
@@ -108,7 +115,6 @@ struct PlanVersionRequest {
   uint64_t size = 0;
   NodeId producer{};
   std::optional<SubscriptionId> owner;
-  bool has_backlog = false;  // The name has an unacknowledged version.
 };
 
 // Returns whether `group` has acknowledged the version that had this number at `call_epoch`.
@@ -149,7 +155,8 @@ struct DescribeGroupRequest {
   std::string group;
 };
 
-// Returns once the member's node has been told to close it. Fails with kNotFound for an unknown one.
+// Returns once the member's node has been told to close it. Fails with kNotFound for an unknown
+// one.
 struct EvictMemberRequest {
   static constexpr MessageType kType{Plane::kConsensus, "EvictMember"};
   using Reply = EmptyReply;

@@ -172,6 +172,7 @@ struct NameChange {
   std::optional<SubscriptionId> member;
   Version position = 0;
   std::vector<FailedDelivery> failures;
+  Duration keep_time{};  // For kKeep: until then, the name moves only if it is fully acknowledged.
   uint64_t number = 0;  // Counts from 1 for each shard.
 };
 
@@ -199,7 +200,7 @@ struct EventBatch {
 
   // The rest is for a group member.
   uint64_t name_count = 0;
-  uint64_t change_count = 0;  // The batch reflects the NameChanges up to this number.
+  uint64_t change_count = 0;                // The batch reflects the NameChanges up to this number.
   std::vector<AckNotice> acknowledgements;  // They precede `events`.
   // Whether the name's next versions wait for this member's acknowledgements, to go to another.
   std::map<std::string, bool> withheld_names;

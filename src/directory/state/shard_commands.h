@@ -13,10 +13,10 @@
 #include "directory/runs/state/run_commands.h"
 #include "protocol/ack_messages.h"
 #include "protocol/batch_messages.h"
-#include "protocol/parking_messages.h"
 #include "protocol/cluster_map.h"
 #include "protocol/lineage_messages.h"
 #include "protocol/name_state_messages.h"
+#include "protocol/parking_messages.h"
 #include "protocol/run_restore_messages.h"
 
 namespace rostrum {
@@ -161,15 +161,14 @@ struct OpenShardCommand {
   RecoveryGeneration generation{};
 };
 
-using ShardCommand =
-    std::variant<CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest,
-                 OfferReplicasRequest, ReportBadReplicaRequest, UpdateMapCommand,
-                 ConfirmDropsCommand, MarkLostCommand, TickCommand, PinInputRequest,
-                 ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
-                 FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest,
-                 RecordAssignmentCommand, DecideRunRecordCommand, ApplyRunRecordCommand,
-                 CheckRetentionCommand, ChecksumCommand, RefoundShardCommand, OpenShardCommand,
-                 RestoreRunsRequest, RetireLostCommand, AckBatchRequest, RetireMatchingRequest, ParkVersionRequest, RetryParkedRequest>;
+using ShardCommand = std::variant<
+    CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest, OfferReplicasRequest,
+    ReportBadReplicaRequest, UpdateMapCommand, ConfirmDropsCommand, MarkLostCommand, TickCommand,
+    PinInputRequest, ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
+    FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest, RecordAssignmentCommand,
+    DecideRunRecordCommand, ApplyRunRecordCommand, CheckRetentionCommand, ChecksumCommand,
+    RefoundShardCommand, OpenShardCommand, RestoreRunsRequest, RetireLostCommand, AckBatchRequest,
+    RetireMatchingRequest, ParkVersionRequest, RetryParkedRequest>;
 
 // An entry applies by the rules of the build that proposed it, so that a replica which replays it
 // after an upgrade reaches the same state as one whose snapshot includes it.

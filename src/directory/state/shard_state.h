@@ -66,7 +66,9 @@ class ShardState {
   Result<CommitReply> Apply(const CommitRequest& request);
   Result<EmptyReply> Apply(const AckRequest& request);
   Result<AckBatchRequest::Reply> Apply(const AckBatchRequest& request);
-  Result<EmptyReply> Apply(const ParkVersionRequest& request) { return parked_.Apply(request, map_); }
+  Result<EmptyReply> Apply(const ParkVersionRequest& request) {
+    return parked_.Apply(request, map_);
+  }
   Result<uint64_t> Apply(const RetryParkedRequest& request) { return parked_.Apply(request); }
   Result<EmptyReply> Apply(const RestoreNameRequest& request);
   Result<EmptyReply> Apply(const RetireRequest& request);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <optional>
 
@@ -28,6 +29,9 @@ class CompletionMeter {
     DiscardPendingTime(now);
   }
 
+  // Corrects the last completion, which has happened `delay` before it was recorded.
+  void RemoveBusyTime(Duration delay) { seconds_ = std::max(seconds_ - ToSeconds(delay), seconds_ / 64); }
+  void ForgetSamples() { amount_ = seconds_ = 0; }
   void DiscardPendingTime(TimePoint now) {
     pending_time_ = {};
     if (busy_start_time_) busy_start_time_ = now;

@@ -65,8 +65,10 @@ Result<MemberAdvice> GroupAssigner::AcceptReport(ReportMemberRequest report) {
       std::max(report.state.completed_count, previous.completed_count) - previous.completed_count;
   work_.version_count += CountReportedVersions(report.state) - CountReportedVersions(previous);
   member->SetState(report.state, completion_count_, loop_.GetTime());
-  for (const ObjectId object : report.arrived_objects) {
-    if (const auto plan = plans_.find(object); plan != plans_.end()) RemovePlan(plan, member->id());
+  for (const auto& [object, age] : report.arrivals) {
+    const auto plan = plans_.find(object);
+    if (plan == plans_.end()) continue;
+    RemovePlan(plan, plan->second.member == member->id() ? std::optional(age) : std::nullopt);
   }
   RefreshSummary();
 
@@ -104,9 +106,9 @@ void GroupAssigner::EraseMember(SubscriptionId id) {
 }
 
 GroupAssigner::PlanMap::iterator GroupAssigner::RemovePlan(PlanMap::iterator plan,
-                                                           std::optional<SubscriptionId> receiver) {
+                                                           std::optional<Duration> arrival_age) {
   const auto [member, size, expiry] = plan->second;
-  members_.at(member).RemovePlan(size, /*has_arrived=*/receiver == member, loop_.GetTime());
+  members_.at(member).RemovePlan(size, arrival_age, loop_.GetTime());
   work_.version_count -= 1;
   work_.byte_count -= static_cast<double>(size);
   return plans_.erase(plan);
@@ -234,8 +236,6 @@ MemberModel* GroupAssigner::ChoosePlannedMember(const PlanVersionRequest& reques
   const double min_gain = ToSeconds(tunables_.min_gain);
   double max_finish = std::numeric_limits<double>::infinity();
   if (owner != nullptr && IsAvailable(*owner)) {
-    // It would keep the name in the end, and the bytes would travel twice.
-    if (request.has_backlog && owner->state().kept_name_count > 0) return owner;
     const MemberForecast forecast = owner->Forecast(summary_.median, loop_.GetTime());
     const double finish = forecast.PredictFinish(1, size);
     if (finish <= tunables_.lateness_factor * PredictEvenSplit(size)) return owner;
@@ -256,14 +256,18 @@ MemberModel* GroupAssigner::ChoosePlannedMember(const PlanVersionRequest& reques
   // producer's, where the delivered copy is also the replica.
   const Candidate earliest = std::ranges::min(candidates, {}, predict_finish);
   max_finish = predict_finish(earliest) + std::max(min_gain, earliest.forecast.GetCost(size) / 2);
-  std::erase_if(candidates, [&](const Candidate& other) { return predict_finish(other) > max_finish; });
+  std::erase_if(candidates,
+                [&](const Candidate& other) { return predict_finish(other) > max_finish; });
   const auto get_load = [](const Candidate& other) { return other.member->GetRelativeLoad(); };
   const double max_load = get_load(std::ranges::min(candidates, {}, get_load)) +
                           static_cast<double>(EstimateInitialNameRate(request.size)) / 2;
-  return std::ranges::min(candidates, {}, [&](const Candidate& other) {
-           return std::tuple(get_load(other) > max_load,
-                             IsInDomainOf(*other.member, request.producer), predict_finish(other));
-         }).member;
+  return std::ranges::min(candidates, {},
+                          [&](const Candidate& other) {
+                            return std::tuple(get_load(other) > max_load,
+                                              IsInDomainOf(*other.member, request.producer),
+                                              predict_finish(other));
+                          })
+      .member;
 }
 
 void GroupAssigner::RecordRelief(MemberModel& member) {
@@ -323,8 +327,8 @@ double GroupAssigner::GetRequiredGain(const BacklogOffer& offer, const MemberFor
                                       double source_finish) const {
   const double service_seconds = destination.speeds.service_seconds;
   // The forecast of a busy member is uncertain, and it can still take the versions once it is idle.
-  double gain = destination.is_idle ? service_seconds / 4
-                                    : std::max(2 * service_seconds, source_finish / 4);
+  double gain =
+      destination.is_idle ? service_seconds / 4 : std::max(2 * service_seconds, source_finish / 4);
   // The member does not wait for an acknowledgement in vain.
   if (offer.is_held) gain = std::max(gain, service_seconds);
   if (offer.byte_count < kMinCostlyTransferBytes) return gain;
@@ -349,11 +353,11 @@ void GroupAssigner::MoveNames(MemberModel& source, const std::vector<NameOffer>&
              !IsMoreEven(source.GetRelativeLoad(), candidate.member->GetRelativeLoad(rate), rate);
     });
     if (candidates.empty()) continue;
-    MemberModel& destination = *std::ranges::min(candidates, {}, [&](const Candidate& candidate) {
-                                  const bool is_near =
-                                      IsInDomainOf(*candidate.member, offer.producer);
-                                  return candidate.member->GetRelativeLoad(rate * (is_near ? 1.5 : 1));
-                                }).member;
+    MemberModel& destination =
+        *std::ranges::min(candidates, {}, [&](const Candidate& candidate) {
+           const bool is_near = IsInDomainOf(*candidate.member, offer.producer);
+           return candidate.member->GetRelativeLoad(rate * (is_near ? 1.5 : 1));
+         }).member;
     moves.push_back({offer.name, destination.id()});
     source.AdjustLoad(-rate, now);
     destination.AdjustLoad(rate, now);
@@ -382,14 +386,15 @@ std::vector<std::string> GroupAssigner::ListProblems() {
   std::erase_if(members, [](const MemberSummary& member) { return member.problem.empty(); });
   std::vector<std::string> problems;
   for (const MemberSummary& member : members | std::views::take(kMaxListedProblemCount)) {
-    problems.push_back(fmt::format(
-        "member {:016x} of group {:?} (process {} on host {:?}, node {:?}) {}",
-        ToInteger(member.member), group_, member.process_id, member.host, member.node,
-        member.problem));
+    problems.push_back(
+        fmt::format("member {:016x} of group {:?} (process {} on host {:?}, node {:?}) {}",
+                    ToInteger(member.member), group_, member.process_id, member.host, member.node,
+                    member.problem));
   }
   if (members.size() > problems.size()) {
-    problems.push_back(fmt::format("{} more members of group {:?} delay versions; see `rostrum group show`",
-                                   members.size() - problems.size(), group_));
+    problems.push_back(
+        fmt::format("{} more members of group {:?} delay versions; see `rostrum group show`",
+                    members.size() - problems.size(), group_));
   }
   return problems;
 }

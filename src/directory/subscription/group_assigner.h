@@ -14,7 +14,8 @@
 namespace rostrum {
 
 // Balances one group, from the reports of its members' nodes. It has three rules:
-//  - A put that asks stays with its name's owner, unless that would finish well after an even split.
+//  - A put that asks stays with its name's owner, unless that would finish well after an even
+//  split.
 //  - Queued versions go to a member that would finish them clearly sooner.
 //  - Future versions of a name go to another member if that makes the weighted loads more even.
 //
@@ -72,7 +73,8 @@ class GroupAssigner {
 
   MemberModel* FindMember(SubscriptionId id);
   void EraseMember(SubscriptionId id);
-  PlanMap::iterator RemovePlan(PlanMap::iterator plan, std::optional<SubscriptionId> receiver);
+  // `arrival_age` has a value if the object has reached the planned member.
+  PlanMap::iterator RemovePlan(PlanMap::iterator plan, std::optional<Duration> arrival_age);
   bool IsAvailable(const MemberModel& member) const;
   bool IsInDomainOf(const MemberModel& member, NodeId producer) const;
   void RefreshSummary();

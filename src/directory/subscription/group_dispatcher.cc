@@ -155,6 +155,7 @@ void GroupDispatcher::DetachFormerMembers(Entry& entry) {
     if (assignment.target->has_left) assignment.target = nullptr;
     assignment.owner = nullptr;  // Nothing reads its list any more.
     assignment.is_withheld = false;
+    assignment.kept_deadline = {};
     // During the claim period, the owner may register again.
     const bool can_succeed = loop_.HasPassed(claim_deadline_) && !successor->has_left &&
                              !successor->has_ended && RankSkippedBacklog(*successor, name) == 0;
@@ -240,8 +241,8 @@ std::optional<PlanVersionRequest> GroupDispatcher::PreparePlan(
                           .size = request.size,
                           .producer = request.producer};
   if (const Entry* entry = FindEntry(request.name); entry && entry->second.target != nullptr) {
+    if (IsKept(entry->second)) return std::nullopt;
     plan.owner = entry->second.target->subscriber.spec().id;
-    plan.has_backlog = entry->second.is_unacknowledged;
   }
   return plan;
 }
@@ -256,7 +257,7 @@ std::optional<NodeId> GroupDispatcher::FindConsumer(const FindConsumersRequest& 
   if (entry == nullptr) return std::nullopt;
   Assignment& assignment = entry->second;
   if (member == nullptr) {
-    member = assignment.target;
+    member = IsKept(assignment) ? assignment.owner : assignment.target;
   } else if (assignment.owner != nullptr) {
     SetTarget(assignment, member, assignment.rate);
   }
@@ -283,7 +284,7 @@ void GroupDispatcher::OnVersionCommitted(const ObjectDescriptor& object, NodeId 
                     !failures_.HasParkedVersions() || IsDeliverable(name, InspectBacklog(name)));
   if (assignment.owner == nullptr) return;
   Member& member = planned_member != nullptr ? *planned_member : *assignment.target;
-  if (&member != assignment.owner || !assignment.handovers.empty()) {
+  if (!IsKept(assignment) && (&member != assignment.owner || !assignment.handovers.empty())) {
     const Version sent_version = assignment.owner->subscriber.GetPosition(name);
     AddHandover(*entry, std::max(source_.GetLatestVersion(name), sent_version + 1), member);
   }
@@ -297,6 +298,7 @@ bool GroupDispatcher::OnAcknowledged(std::string_view name, VersionRange range) 
   const std::optional<VersionEvent> event = InspectBacklog(name);
   SetUnacknowledged(assignment, IsDeliverable(name, event));
   assignment.move_count = 0;
+  if (!event) assignment.kept_deadline = {};
   Member* const owner = assignment.owner;
   if (owner == nullptr) return false;
   owner->subscriber.ReportAcknowledgement(
@@ -387,8 +389,9 @@ void GroupDispatcher::OnNameChanged(const Subscriber& subscriber, const NameChan
       MoveReturnedEvents(*entry, change);
       break;
     case NameChangeKind::kKeep:
+      if (assignment.handovers.empty()) return;
       assignment.handovers.clear();
-      SetTarget(assignment, assignment.owner, assignment.rate);
+      assignment.kept_deadline = loop_.MakeDeadline(change.keep_time);
       break;
   }
   AdvanceHandovers(*entry);
@@ -407,6 +410,7 @@ void GroupDispatcher::MoveReturnedEvents(Entry& entry, const NameChange& change)
   if (assignment.move_count < UINT8_MAX) ++assignment.move_count;
   if (member == nullptr || !can_take_events(*member)) return;
   if (assignment.target == assignment.owner) SetTarget(assignment, member, assignment.rate);
+  assignment.kept_deadline = {};
   if (!event) return;
   // The later versions stay with the members whose nodes already have them.
   std::vector<Handover> later_handovers = std::exchange(assignment.handovers, {});
@@ -573,6 +577,7 @@ void GroupDispatcher::SetOwner(Entry& entry, Member* owner) {
   SetWithheld(assignment, false);
   if (assignment.owner != nullptr) assignment.owner->subscriber.RevokeName(name);
   assignment.owner = owner;
+  assignment.kept_deadline = {};
   SetUnacknowledged(assignment, is_unacknowledged);
 }
 

@@ -92,6 +92,7 @@ class GroupDispatcher {
     ByteRate rate = 0;
     NodeId producer{};
     TimePoint last_use_time;
+    TimePoint kept_deadline;  // Until then, new versions go to the owner, which needs them.
     uint8_t move_count = 0;        // Of its queued versions, since its last acknowledgement.
     bool has_rate_sample = false;  // `last_use_time` is the time of a commit.
     bool is_unacknowledged = false;
@@ -165,6 +166,7 @@ class GroupDispatcher {
   // Gives all unacknowledged versions to `member` at once.
   static void AssignName(Entry& entry, Member* member);
 
+  bool IsKept(const Assignment& assignment) const { return !loop_.HasPassed(assignment.kept_deadline); }
   // Gives the versions from `first_version` to `member`, which starts to fetch the first one.
   void AddHandover(Entry& entry, Version first_version, Member& member);
   void MoveReturnedEvents(Entry& entry, const NameChange& change);

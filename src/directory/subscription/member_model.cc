@@ -44,7 +44,7 @@ void MemberModel::ForgetOutdatedSpeeds(uint64_t min_group_completion_count, Time
     return;
   }
   has_current_speeds_ = false;
-  receive_meter_ = CompletionMeter(tunables_.averaging_time);
+  receive_meter_.ForgetSamples();
 }
 
 void MemberModel::UpdateWeight(const MemberSpeeds& median, double typical_size, TimePoint now) {
@@ -65,18 +65,32 @@ void MemberModel::UpdateWeight(const MemberSpeeds& median, double typical_size, 
   if (is_significant(weight / weight_)) weight_ = static_cast<uint32_t>(weight);
 }
 
+bool MemberModel::IsReceiveOverdue(TimePoint now) const {
+  const double expected_seconds =
+      static_cast<double>(planned_bytes_) * receive_meter_.GetSecondsPerUnit();
+  return was_receive_overdue_ ||
+         (plan_count_ > 0 && ToSeconds(receive_meter_.GetPendingTime(now)) >
+                                 tunables_.lateness_factor * expected_seconds +
+                                     2 * ToSeconds(tunables_.min_gain) &&
+          expected_seconds > 0);
+}
+
 void MemberModel::AddPlan(uint64_t size, TimePoint now) {
+  was_receive_overdue_ = IsReceiveOverdue(now);
   planned_bytes_ += size;
   ++plan_count_;
   receive_meter_.SetBusy(true, now);
 }
 
-void MemberModel::RemovePlan(uint64_t size, bool has_arrived, TimePoint now) {
+void MemberModel::RemovePlan(uint64_t size, std::optional<Duration> arrival_age, TimePoint now) {
+  if (arrival_age && IsReceiveOverdue(now)) receive_meter_.ForgetSamples();  // The link has changed.
+  was_receive_overdue_ = false;
   planned_bytes_ -= size;
   --plan_count_;
   receive_meter_.SetBusy(plan_count_ > 0, now);
-  if (has_arrived) {
+  if (arrival_age) {
     receive_meter_.RecordCompletion(static_cast<double>(size), now);
+    if (plan_count_ == 0) receive_meter_.RemoveBusyTime(*arrival_age);
   } else {
     receive_meter_.DiscardPendingTime(now);
   }
@@ -105,21 +119,32 @@ MemberForecast MemberModel::Forecast(const MemberSpeeds& median, TimePoint now) 
   if (seconds_per_byte == 0) seconds_per_byte = kAssumedSecondsPerByte;
 
   const double busy_seconds = GetBusySeconds(now);
-  forecast.is_overdue = busy_seconds > 2 * service_seconds + ToSeconds(tunables_.min_gain);
-  service_seconds = std::max(service_seconds, 0.75 * busy_seconds);
-  if (state_.busy_time) forecast.current_remainder = PredictRemainder(service_seconds, busy_seconds);
+  const double hold_seconds = ToSeconds(state_.min_hold_time);
+  forecast.is_overdue =
+      busy_seconds > 2 * std::max(service_seconds, hold_seconds) + ToSeconds(tunables_.min_gain);
+  if (busy_seconds > hold_seconds) service_seconds = std::max(service_seconds, 0.75 * busy_seconds);
+  if (state_.busy_time)
+    forecast.current_remainder = PredictRemainder(service_seconds, busy_seconds);
   const uint64_t waiting_count =
       state_.queued_count + plan_count_ + std::max<uint64_t>(state_.held_count, 1) - 1;
-  forecast.compute_backlog =
-      std::max(forecast.current_remainder + static_cast<double>(waiting_count) * service_seconds,
-               ToSeconds(GetRemainingTime(now, expected_finish_time_)));
+  // A member that processes several versions at once holds that many without any of them waiting.
+  const double overlap_seconds =
+      state_.is_waiting ? std::max(hold_seconds - service_seconds, 0.0) : 0;
+  forecast.compute_backlog = std::max(
+      forecast.current_remainder + static_cast<double>(waiting_count) * service_seconds -
+          overlap_seconds,
+      ToSeconds(GetRemainingTime(now, expected_finish_time_)));
   if (plan_count_ > 0) {
-    forecast.receive_backlog =
-        PredictRemainder(static_cast<double>(planned_bytes_) * seconds_per_byte,
-                         ToSeconds(receive_meter_.GetPendingTime(now)));
+    const double pending_seconds = ToSeconds(receive_meter_.GetPendingTime(now));
+    const auto planned_bytes = static_cast<double>(planned_bytes_);
+    if (IsReceiveOverdue(now)) {
+      const double object_bytes = planned_bytes / static_cast<double>(plan_count_);
+      seconds_per_byte = std::max(seconds_per_byte, pending_seconds / object_bytes);
+    }
+    forecast.receive_backlog = PredictRemainder(planned_bytes * seconds_per_byte, pending_seconds);
   }
-  forecast.is_idle = state_.is_waiting && state_.held_count + waiting_count == 0 &&
-                     now >= expected_finish_time_;
+  forecast.is_idle =
+      state_.is_waiting && state_.held_count + waiting_count == 0 && now >= expected_finish_time_;
   return forecast;
 }
 
@@ -140,8 +165,8 @@ std::string MemberModel::DescribeProblem(const MemberSpeeds& median, double typi
   const MemberSpeeds own = GetOwnSpeeds();
   const double busy_seconds = GetBusySeconds(now);
   const bool was_relieved = relief_time_ && now < *relief_time_ + tunables_.probation_time;
-  if (relief_time_ && median.service_seconds > 0 && state_.held_count > 0 &&
-      !state_.is_waiting && *relief_time_ + FromSeconds(busy_seconds) >= now &&
+  if (relief_time_ && median.service_seconds > 0 && state_.held_count > 0 && !state_.is_waiting &&
+      *relief_time_ + FromSeconds(busy_seconds) >= now &&
       busy_seconds > ToSeconds(kMinProblemTime) + kLargeSlowdown * median.service_seconds) {
     return fmt::format(
         "is slow: it has acknowledged nothing for {}, while the median member needs {} for a "
@@ -151,8 +176,8 @@ std::string MemberModel::DescribeProblem(const MemberSpeeds& median, double typi
   if (!was_relieved) return "";
   const double min_slowdown =
       state_.completed_count < kMinSampleCount ? kLargeSlowdown : kMinSlowdown;
-  if (own.service_seconds > std::max(min_slowdown * median.service_seconds,
-                                     median.service_seconds + kMinExcessSeconds)) {
+  if (own.service_seconds >
+      std::max(min_slowdown * median.service_seconds, median.service_seconds + kMinExcessSeconds)) {
     return fmt::format("is slow: it needs {} for a version, and the median member {}",
                        FormatSeconds(own.service_seconds), FormatSeconds(median.service_seconds));
   }

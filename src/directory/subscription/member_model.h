@@ -68,7 +68,7 @@ class MemberModel {
   void UpdateWeight(const MemberSpeeds& median, double typical_size, TimePoint now);
 
   void AddPlan(uint64_t size, TimePoint now);
-  void RemovePlan(uint64_t size, bool has_arrived, TimePoint now);
+  void RemovePlan(uint64_t size, std::optional<Duration> arrival_age, TimePoint now);
   // Counts versions that are on their way from another member.
   void ExpectWorkUntil(TimePoint finish_time) { expected_finish_time_ = finish_time; }
   // Counts a change of its names that its reports do not show yet.
@@ -94,6 +94,9 @@ class MemberModel {
     return state_.busy_time ? ToSeconds(*state_.busy_time + (now - report_time_)) : 0;
   }
 
+  // True if no planned object has arrived in more time than all of them were expected to take.
+  bool IsReceiveOverdue(TimePoint now) const;
+
   SubscriptionId id_;
   uint32_t attempt_;
   MemberDescription description_;
@@ -105,6 +108,7 @@ class MemberModel {
   CompletionMeter receive_meter_;  // Busy from a plan until its object has arrived.
   uint64_t planned_bytes_ = 0;
   uint64_t plan_count_ = 0;
+  bool was_receive_overdue_ = false;  // At a plan since the last arrival.
   TimePoint expected_finish_time_;
   double load_adjustment_ = 0;
   TimePoint load_adjustment_expiry_;

@@ -379,7 +379,8 @@ bool Subscriber::CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost,
     CollectDeletedVersions(cursor, batch_cost, batch);
     return true;
   }
-  if (!state.is_claimed && HoldsUnclaimedVersion(name)) CollectHeldEvents(cursor, batch_cost, batch);
+  if (!state.is_claimed && HoldsUnclaimedVersion(name))
+    CollectHeldEvents(cursor, batch_cost, batch);
   // An equal share of the credit makes a lagging subscriber advance on all of its names together.
   const size_t name_count = ready_names_.size() + deferred_names_.size() + 1;
   const uint64_t share =
@@ -464,7 +465,7 @@ void Subscriber::RetainBatch(EventBatch batch) {
                    .progress = batch.progress,
                    .holds_unacknowledged = batch.holds_unacknowledged,
                    .refusal = batch.refusal,
- .change_count = batch.change_count};
+                   .change_count = batch.change_count};
   unconfirmed_batch_ = std::move(batch);
 }
 

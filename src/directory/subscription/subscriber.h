@@ -111,8 +111,8 @@ class Subscriber {
   // True if some name may have events that have not been collected.
   bool HasReadyNames() const {
     return !ready_names_.empty() || !deferred_names_.empty() || next_revoked_name_ ||
-           !existing_names_.IsFinished() || !former_positions_.empty() ||
-           !pending_acks_.empty() || step_gate_.IsHoldingEvents();
+           !existing_names_.IsFinished() || !former_positions_.empty() || !pending_acks_.empty() ||
+           step_gate_.IsHoldingEvents();
   }
   // True if CollectBatch stopped at its work limit.
   bool CanCollectMore() const {

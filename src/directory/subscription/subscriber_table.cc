@@ -25,9 +25,11 @@ SubscriberTable::SubscriberTable(EventLoop& loop, ClusterView& view, const Event
       view_(view),
       source_(source),
       shard_(shard),
-      pending_rollbacks_(loop, source, view.settings().failure_timeout / 4, [this] {
-        for (auto& [id, subscriber] : subscribers_) subscriber.OnPendingRollbackEnded();
-      }),
+      pending_rollbacks_(loop, source, view.settings().failure_timeout / 4,
+                         [this] {
+                           for (auto& [id, subscriber] : subscribers_)
+                             subscriber.OnPendingRollbackEnded();
+                         }),
       log_parking_(std::move(log_parking)) {
   StartClaimPeriod();
   if (failures_.HasParkedVersions()) parking_monitor_.Spawn(MonitorParkedVersions());
@@ -263,7 +265,8 @@ Result<SubscriberToken> SubscriberTable::RegisterSubscriber(RegisterSubscriberRe
                      pattern);
   }
   Subscriber& subscriber =
-      subscribers_.try_emplace(spec.id, loop_, source_, pending_rollbacks_, failures_, request).first->second;
+      subscribers_.try_emplace(spec.id, loop_, source_, pending_rollbacks_, failures_, request)
+          .first->second;
   subscriber.InheritFormerPositions(std::move(former_positions));
   if (spec.group.empty()) {
     for (const std::string& pattern : spec.patterns) {
@@ -331,7 +334,8 @@ void SubscriberTable::JoinGroup(Subscriber& subscriber) {
   const std::string& name = subscriber.spec().group;
   if (name.empty() || FindGroup(subscriber) != nullptr) return;
   const TimePoint claim_deadline = ComputeClaimDeadline();
-  const auto entry = groups_.try_emplace(name, loop_, source_, failures_, name, claim_deadline).first;
+  const auto entry =
+      groups_.try_emplace(name, loop_, source_, failures_, name, claim_deadline).first;
   entry->second.ExtendClaimPeriod(loop_.GetTimeUntil(claim_deadline));
   entry->second.AddMember(subscriber);
   subscriber.NotifyChange();
@@ -405,7 +409,8 @@ void SubscriberTable::AcceptRequest(Subscriber& subscriber, const FetchEventsReq
   const FetchEventsRequest& previous = subscriber.last_request();
   const bool has_begun_awaiting_end = !previous.is_awaiting_end && request.is_awaiting_end;
   const Subscriber::RequestEffects effects = subscriber.AcceptRequest(request, loop_.GetTime());
-  for (const NameChange& change : effects.changes) RecordFailures(subscriber.spec(), change.failures);
+  for (const NameChange& change : effects.changes)
+    RecordFailures(subscriber.spec(), change.failures);
   GroupDispatcher* group = FindGroup(subscriber);
   if (group == nullptr) return;
   for (const std::string& name : effects.released_names) group->OnNameReleased(name);

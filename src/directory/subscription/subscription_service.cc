@@ -326,7 +326,8 @@ class SubscriptionServiceImpl final : public SubscriptionService {
 
 }  // namespace
 
-std::unique_ptr<SubscriptionService> SubscriptionService::Create(Rpc& rpc, ClusterView& view, const GroupTunables& tunables) {
+std::unique_ptr<SubscriptionService> SubscriptionService::Create(Rpc& rpc, ClusterView& view,
+                                                                 const GroupTunables& tunables) {
   return std::make_unique<SubscriptionServiceImpl>(rpc, view, tunables);
 }
 

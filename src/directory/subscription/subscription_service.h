@@ -44,11 +44,12 @@ class ShardSubscriptions {
   virtual std::vector<std::string> ListProblems() = 0;
 };
 
-// Handles protocol/subscription_messages.h and group_messages.h for the shards that this node leads.
+// Handles protocol/subscription_messages.h and group_messages.h for the shards that this node
+// leads.
 class SubscriptionService {
  public:
   static std::unique_ptr<SubscriptionService> Create(Rpc& rpc, ClusterView& view,
- const GroupTunables& tunables = {});
+                                                     const GroupTunables& tunables = {});
   virtual ~SubscriptionService() = default;
 
   // Serves `shard` until the result is destroyed, which the shard does when its leadership ends.

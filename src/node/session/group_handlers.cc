@@ -18,8 +18,8 @@ GroupHandlers::GroupHandlers(SessionContext& context)
 Task<Result<GroupDescription>> GroupHandlers::DescribeGroup(session::DescribeGroupRequest request) {
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateGroupName(request.group));
   DescribeGroupRequest describe{.group = std::move(request.group)};
-  auto parts =
-      co_await context_.leaders.CallAllShards(describe, context_.loop.MakeDeadline(request.timeout));
+  auto parts = co_await context_.leaders.CallAllShards(describe,
+                                                       context_.loop.MakeDeadline(request.timeout));
   GroupDescription description;
   for (Result<GroupDescription>& part : parts) {
     ROSTRUM_CO_RETURN_IF_ERROR(part);

@@ -127,7 +127,8 @@ void SubscriptionHandlers::CloseSubscriptions() {
 }
 
 void SubscriptionHandlers::Unsubscribe(const session::UnsubscribeNotice& notice) {
-  if (const auto entry = feeds_.extract(notice.subscription)) entry.mapped()->Close(notice.returned_event_count);
+  if (const auto entry = feeds_.extract(notice.subscription))
+    entry.mapped()->Close(notice.returned_event_count);
 }
 
 }  // namespace rostrum

@@ -28,7 +28,8 @@ void DeliveryLedger::AddDelivery(const ShardEvent& event, uint64_t sequence, boo
   const auto [delivery, is_new] = deliveries_.try_emplace(
       {event.name, event.version},
       Delivery{event.last_version, loop_.GetTime(), sequence, event.delivery_count, is_restored});
-  if (is_new) deliveries_by_sequence_.emplace_hint(deliveries_by_sequence_.end(), sequence, delivery);
+  if (is_new)
+    deliveries_by_sequence_.emplace_hint(deliveries_by_sequence_.end(), sequence, delivery);
 }
 
 DeliveryLedger::DeliveryMap::iterator DeliveryLedger::EraseDelivery(
@@ -65,7 +66,11 @@ size_t DeliveryLedger::CompleteDeliveries(const std::string& name, VersionRange 
        delivery != deliveries_.end() && delivery->first.first == name &&
        delivery->second.last_version <= range.last;
        delivery = EraseDelivery(delivery), ++event_count) {
-    hold_times_[completed_count_++ % hold_times_.size()] = loop_.GetTime() - delivery->second.time;
+    const Duration hold_time = loop_.GetTime() - delivery->second.time;
+    min_hold_time_ = completed_count_ == 0
+                         ? hold_time
+                         : std::min(hold_time, min_hold_time_ + (hold_time - min_hold_time_) / 256);
+    hold_times_[completed_count_++ % hold_times_.size()] = hold_time;
   }
   return event_count;
 }
@@ -153,6 +158,10 @@ Duration DeliveryLedger::GetUsualHoldTime() const {
   return std::max(hold_times[count / 2], tunables_.min_gain);
 }
 
+Duration DeliveryLedger::GetKeepTime() const {
+  return std::max(tunables_.averaging_time, 8 * GetUsualHoldTime());
+}
+
 std::vector<std::string> DeliveryLedger::TakeOverdueNames() {
   const TimePoint now = loop_.GetTime();
   const Duration max_hold_time =
@@ -172,9 +181,8 @@ std::vector<std::string> DeliveryLedger::TakeOverdueNames() {
     if (loop_.HasPassed(kept_expiry_)) kept_names_.clear();
     if (kept_names_.empty()) first_kept_time_ = now;
     kept_names_.insert(name);
-    const Duration pause = std::max(tunables_.averaging_time, 4 * max_hold_time);
-    handover_resume_time_ = now + pause;
-    kept_expiry_ = now + 3 * pause;
+    handover_resume_time_ = now + GetKeepTime();
+    kept_expiry_ = now + 3 * GetKeepTime();
   }
   return names;
 }
@@ -182,6 +190,7 @@ std::vector<std::string> DeliveryLedger::TakeOverdueNames() {
 void DeliveryLedger::DescribeState(MemberState& state) const {
   const TimePoint now = loop_.GetTime();
   state.held_count = deliveries_.size();
+  state.min_hold_time = min_hold_time_;
   state.completed_count = completed_count_;
   if (meter_.IsBusy()) state.busy_time = meter_.GetPendingTime(now);
   state.service_time = FromSeconds(meter_.GetSecondsPerUnit());

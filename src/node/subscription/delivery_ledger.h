@@ -69,6 +69,8 @@ class DeliveryLedger {
   // Returns the withheld names that a member which polls now seems unable to finish without their
   // next versions. It keeps them.
   std::vector<std::string> TakeOverdueNames();
+  // Returns for how long no further handover of a name that it keeps should be tried.
+  Duration GetKeepTime() const;
   // False for a while after the member has kept a name, since another handover would wait in vain.
   bool CanHandOverHeldNames() const { return loop_.HasPassed(handover_resume_time_); }
 
@@ -105,6 +107,7 @@ class DeliveryLedger {
   CompletionMeter meter_;
   uint64_t completed_count_ = 0;
   std::array<Duration, 7> hold_times_{};  // Of the last completed events.
+  Duration min_hold_time_{};
   TimePoint acknowledgement_time_ = loop_.GetTime();
 
   std::map<std::string, TimePoint> withheld_times_;

@@ -74,14 +74,15 @@ void GroupMember::EndPoll(bool is_idle) {
 }
 
 void GroupMember::OnObjectArrived(ObjectId object) {
-  if (arrived_objects_.size() < kMaxArrivalCount) arrived_objects_.push_back(object);
+  if (arrived_objects_.size() < kMaxArrivalCount) arrived_objects_.emplace_back(object, loop_.GetTime());
   changed_.NotifyAll();
 }
 
 void GroupMember::OnStateChanged() {
   context_.ledger.UpdateBusyTime(/*has_other_work=*/!is_waiting_ && !context_.queue.IsEmpty());
   // A member whose versions have all gone elsewhere is no slower for that.
-  if (context_.queue.IsEmpty() && context_.ledger.held_count() == 0) context_.ledger.DiscardBusyTime();
+  if (context_.queue.IsEmpty() && context_.ledger.held_count() == 0)
+    context_.ledger.DiscardBusyTime();
   changed_.NotifyAll();
 }
 
@@ -127,14 +128,18 @@ Task<> GroupMember::RunReports() {
     // The pause also hides changes that last for less than it.
     for (bool is_due = false; !is_due && !has_left_;) {
       if (!HasSignificantChange()) co_await changed_.Wait(GetNextReportTime());
-      co_await Sleep(loop_, tunables_.GetReportInterval(advice_.member_count));
+      // A sole member's reports matter only once another one joins.
+      const bool is_alone = advice_.member_count < 2;
+      co_await Sleep(loop_, is_alone ? tunables_.min_queue_time
+                                     : tunables_.GetReportInterval(advice_.member_count));
       is_due = HasSignificantChange() || loop_.HasPassed(GetNextReportTime());
     }
   }
 }
 
 MemberState GroupMember::MeasureState() const {
-  MemberState state{.queued_count = context_.queue.event_count(), .is_waiting = is_waiting_ || !loop_.HasPassed(idle_end_time_)};
+  MemberState state{.queued_count = context_.queue.event_count(),
+                    .is_waiting = is_waiting_ || !loop_.HasPassed(idle_end_time_)};
   context_.ledger.DescribeState(state);
   for (const SubscriptionChannel& channel : channels_ | std::views::values) {
     state.load += channel.summary().shard_load;
@@ -148,7 +153,8 @@ MemberState GroupMember::MeasureState() const {
 TimePoint GroupMember::GetNextReportTime() const {
   const Duration idle_interval = tunables_.GetIdleReportInterval(advice_.member_count);
   if (!context_.queue.IsEmpty()) {
-    const Duration interval = std::max(advice_.median_service_time / 8, tunables_.min_queue_time / 2);
+    const Duration interval =
+        std::max(advice_.median_service_time / 8, tunables_.min_queue_time / 2);
     return report_time_ + std::min(interval, idle_interval / 4);
   }
   const bool has_unreported_work =
@@ -159,7 +165,6 @@ TimePoint GroupMember::GetNextReportTime() const {
 
 bool GroupMember::HasSignificantChange() const {
   if (needs_prompt_report_) return true;
-  if (advice_.member_count < 2 && context_.queue.IsEmpty()) return false;
   const MemberState state = MeasureState();
   return !arrived_objects_.empty() || state.is_waiting != reported_state_.is_waiting ||
          DiffersSignificantly(reported_state_.queued_count + reported_state_.held_count,
@@ -178,8 +183,10 @@ ReportMemberRequest GroupMember::BuildReport() {
                              .member = context_.spec.id,
                              .attempt = context_.spec.attempt,
                              .state = reported_state_,
-                             .arrived_objects = std::exchange(arrived_objects_, {}),
                              .backlog_offers = ListBacklogOffers()};
+  for (const auto& [object, time] : std::exchange(arrived_objects_, {})) {
+    report.arrivals.push_back({object, report_time_ - time});
+  }
   if (!is_registered_) report.description = description_;
   if (advice_.requests_name_offers) report.name_offers = ListNameOffers();
   return report;
@@ -197,7 +204,8 @@ std::vector<BacklogOffer> GroupMember::ListBacklogOffers() {
   });
   if (!ledger.CanHandOverHeldNames()) {
     std::erase_if(offers, [](const BacklogOffer& offer) { return offer.is_held; });
-  } else if (offers.empty() && loop_.HasPassed(next_lagging_offer_time_)) {
+  } else if (offers.empty() && reported_state_.completed_count > 0 &&
+ loop_.HasPassed(next_lagging_offer_time_)) {
     // A member that feeds a thread pool has its backlog in the client.
     if (const auto event = ledger.FindLaggingName(min_wait_time)) {
       offers.push_back({.name = event->name,
@@ -213,6 +221,7 @@ std::vector<NameOffer> GroupMember::ListNameOffers() {
   for (SubscriptionChannel& channel : channels_ | std::views::values) {
     channel.ListNameOffers(std::max(max_offer_count_ / channels_.size(), kMinOfferCount), offers);
   }
+  std::ranges::sort(offers, std::greater(), &NameOffer::rate);
   // The next version of a held name may have to wait.
   const auto held_offers = std::ranges::stable_partition(
       offers, [this](const NameOffer& offer) { return !context_.ledger.IsHeld(offer.name); });

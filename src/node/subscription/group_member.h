@@ -68,7 +68,7 @@ class GroupMember {
   TimePoint idle_end_time_;
   TimePoint next_overdue_check_time_;
   TimePoint next_lagging_offer_time_;
-  std::vector<ObjectId> arrived_objects_;
+  std::vector<std::pair<ObjectId, TimePoint>> arrived_objects_;
 
   bool is_registered_ = false;
   bool has_left_ = false;

@@ -204,8 +204,9 @@ void SubscriptionChannel::SetReceivedPosition(const std::string& name, NameState
 
 void SubscriptionChannel::ApplyBatch(EventBatch batch) {
   DeliveryLedger& ledger = context_.ledger;
+  confirmed_change_count_ = std::max(confirmed_change_count_, batch.change_count);
   std::erase_if(changes_,
-                [&](const NameChange& change) { return change.number <= batch.change_count; });
+                [&](const NameChange& change) { return change.number <= confirmed_change_count_; });
   if (!changes_.empty()) batch.progress = ShardProgress::kOpen;
   for (const AckNotice& notice : batch.acknowledgements) {
     context_.queue.MarkAcknowledged(notice.name, notice.floor);
@@ -219,7 +220,7 @@ void SubscriptionChannel::ApplyBatch(EventBatch batch) {
   for (ShardEvent& event : std::exchange(batch.events, {})) {
     NameState& state = GetState(event.name);
     state.claimed_rate = event.rate;
-    if (state.return_number > batch.change_count) continue;
+    if (state.return_number > confirmed_change_count_) continue;
     SetReceivedPosition(event.name, state, event.last_version);
     state.producer = event.producer;
     state.is_leaving = false;
@@ -288,7 +289,7 @@ void SubscriptionChannel::ReturnName(const std::string& name, std::optional<Subs
 }
 
 void SubscriptionChannel::KeepName(const std::string& name) {
-  AddChange({NameChangeKind::kKeep, name});
+  AddChange({.kind = NameChangeKind::kKeep, .name = name, .keep_time = context_.ledger.GetKeepTime()});
 }
 
 void SubscriptionChannel::ListNameOffers(size_t max_count, std::vector<NameOffer>& offers) {

@@ -118,6 +118,7 @@ class SubscriptionChannel {
   std::vector<NameChange> changes_;  // Those that the shard has not confirmed.
   uint64_t change_count_ = 0;
   uint64_t sent_change_count_ = 0;
+  uint64_t confirmed_change_count_ = 0;
   std::string next_offered_name_;
   bool is_awaiting_end_ = false;
   bool has_ended_ = false;

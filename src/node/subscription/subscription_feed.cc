@@ -77,7 +77,8 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
   spec_.max_deliveries = request.max_deliveries;
   max_in_flight_ = request.max_in_flight;
   // These options count from the moment at which the node passes an event on.
-  const bool tracks_each_event = request.ack_timeout > Duration::zero() || request.max_deliveries > 0;
+  const bool tracks_each_event =
+      request.ack_timeout > Duration::zero() || request.max_deliveries > 0;
   max_batch_limit_ = tracks_each_event ? 1 : kMaxEventsPerPoll;
   if (tracks_each_event || max_in_flight_ > 0) ledger_.TrackAllDeliveries();
   spec_.has_started_at_latest =
@@ -305,7 +306,8 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
     return entry.second.status().ok() && entry.second.HasQueuedEvents();
   });
   if (result.events.empty() && result.rollbacks.empty() && !has_deliverable_event && !has_ended_) {
-    for (const auto& [shard, channel] : channels_) ROSTRUM_CO_RETURN_IF_ERROR(channel.registration_status());
+    for (const auto& [shard, channel] : channels_)
+      ROSTRUM_CO_RETURN_IF_ERROR(channel.registration_status());
   }
   result.has_ended = has_ended_;
   result.start_epoch = spec_.start_epoch;

@@ -26,7 +26,7 @@ class SubscriptionFeed {
   };
 
   SubscriptionFeed(Rpc& rpc, ClusterView& view, LeaderClient& leaders, ObjectAccess access,
- const GroupTunables& tunables = {});
+                   const GroupTunables& tunables = {});
 
   // Call it once. A new subscription is registered with its shards when this returns.
   Task<Result<session::SubscribeReply>> Subscribe(session::SubscribeRequest request);

@@ -27,6 +27,7 @@ void SubscriptionQueue::PushEvent(ShardEvent event) {
   Entry& entry = queue.entries.emplace_back();
   entry.event = std::move(event);
   entry.queue_time = loop_.GetTime();
+  entry.is_late = entry.event.move_count > 0 && queue.entries.size() == 1;
   ++event_count_;
   if (entry.IsLarge()) queue.large_bytes += entry.event.record->object.size;
   if (!entry.event.record) {
@@ -75,12 +76,12 @@ std::vector<BacklogOffer> SubscriptionQueue::ListBacklogOffers(size_t max_count,
       continue;
     }
     // If the object is slow to reach a second member too, the cause is its holder.
-    offers.push_back({.name = name,
-                      .version_count = queue.entries.size(),
-                      .byte_count = queue.large_bytes,
-                      .wait_time = wait_time,
-                      .is_missing = head.IsLarge() && !head.has_arrived &&
-                                    head.event.move_count == 0});
+    offers.push_back(
+        {.name = name,
+         .version_count = queue.entries.size(),
+         .byte_count = queue.large_bytes,
+         .wait_time = wait_time,
+         .is_missing = head.IsLarge() && !head.has_arrived && head.event.move_count == 0});
   }
   next_offered_name_ = entry == names_.end() ? "" : entry->first;
   return offers;
@@ -283,13 +284,10 @@ void SubscriptionQueue::ListHead(NameQueue& queue) {
   const Entry& head = queue.entries.front();
   queue.head_hook.unlink();
   if (head.state == State::kOpening) return;
-  if (head.state == State::kReady) {
-    ready_heads_.push_back(queue);
-  } else if (head.state == State::kOpenable || !head.IsLarge()) {
-    openable_heads_.push_back(queue);
-  } else {
-    unfetched_heads_.push_back(queue);
-  }
+  auto* heads = &unfetched_heads_;
+  if (head.state == State::kOpenable || !head.IsLarge()) heads = &openable_heads_;
+  if (head.state == State::kReady) heads = &ready_heads_;
+  heads->insert(head.is_late ? heads->begin() : heads->end(), queue);
   changed_.NotifyAll();
 }
 

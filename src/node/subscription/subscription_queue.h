@@ -35,7 +35,7 @@ struct ObjectAccess {
 struct OpenedEvent {
   ShardEvent event;
   std::optional<OpenedObject> object;  // Set for kData.
-  bool is_acknowledged = false;  // By the group, so the client must not receive it.
+  bool is_acknowledged = false;        // By the group, so the client must not receive it.
 };
 
 // The events that a node has received for one subscription and has not passed to the client. Each
@@ -75,6 +75,7 @@ class SubscriptionQueue {
     ShardEvent event;
     State state = State::kQueued;
     TimePoint queue_time;
+    bool is_late = false;  // It has already waited on another member's node.
     bool has_arrived = false;
     bool is_acknowledged = false;
     std::optional<OpenedObject> object;

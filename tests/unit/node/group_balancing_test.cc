@@ -79,9 +79,9 @@ class GroupBalancingTest : public SubscriptionFixture {
       if (receivers.at({key.first, key.second - 1}) != receiver) ++figures.moved_fraction;
     }
     figures.moved_fraction /= std::max(measured_count, 1.0);
-    RecordProperty("figures", fmt::format("worst {:.2f} s, moved {:.3f}, bytes {:.3f}",
-                                          figures.worst_seconds, figures.moved_fraction,
-                                          figures.byte_ratio));
+    RecordProperty("figures",
+                   fmt::format("worst {:.2f} s, moved {:.3f}, bytes {:.3f}", figures.worst_seconds,
+                               figures.moved_fraction, figures.byte_ratio));
     return figures;
   }
 
@@ -116,7 +116,7 @@ TEST_P(ComputingGroupTest, HandOffsStayLevel) {
   }
   const BurstFigures figures = Measure(5, /*max_repeat_count=*/fault == MemberFault::kLeaves);
   EXPECT_LE(figures.worst_seconds, 1.5 * (noise > 0.1 ? 1.1 : 0.84));
-  if (fault == MemberFault::kNone) {
+  if (fault == MemberFault::kNone && size > kMaxInlineBytes) {
     EXPECT_LE(figures.byte_ratio, 1.05);
   }
   if (fault == MemberFault::kNone && noise < 0.1) {

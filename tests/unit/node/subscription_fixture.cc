@@ -49,8 +49,9 @@ std::optional<VersionEvent> FakeEventSource::FindNextEvent(std::string_view name
     if (!group.empty() && stored.is_acknowledged) continue;
     VersionEvent event{stored.kind, version, version};
     if (stored.kind == EventKind::kData) {
-      event.record = {.object = {.id = stored.object, .name = std::string(name), .size = stored.size},
-                      .version = version};
+      event.record = {
+          .object = {.id = stored.object, .name = std::string(name), .size = stored.size},
+          .version = version};
     }
     return event;
   }
@@ -186,7 +187,8 @@ void SubscriptionFixture::Acknowledge(const ReceivedEvent& event) {
   for (Version version = event.version; version <= event.last_version; ++version) {
     GetVersion(event.name, version).is_acknowledged = true;
   }
-  GetShard(event.name).subscriptions->OnAcknowledged(event.name, "g", {event.version, event.last_version});
+  GetShard(event.name)
+      .subscriptions->OnAcknowledged(event.name, "g", {event.version, event.last_version});
 }
 
 std::vector<NodeId> SubscriptionFixture::FindConsumers(const std::string& name) {
@@ -221,9 +223,9 @@ TestConsumer& SubscriptionFixture::Subscribe(size_t node_index, std::vector<std:
                       .group = std::move(group),
                       .start = start,
                       .timeout = 60s,
- .max_in_flight = request_defaults_.max_in_flight,
- .max_deliveries = request_defaults_.max_deliveries,
- .ack_timeout = request_defaults_.ack_timeout};
+                      .max_in_flight = request_defaults_.max_in_flight,
+                      .max_deliveries = request_defaults_.max_deliveries,
+                      .ack_timeout = request_defaults_.ack_timeout};
   ResumeOnNode(consumer, node_index);
   return consumer;
 }
@@ -231,11 +233,12 @@ TestConsumer& SubscriptionFixture::Subscribe(size_t node_index, std::vector<std:
 void SubscriptionFixture::ResumeOnNode(TestConsumer& consumer, size_t node_index) {
   Unsubscribe(consumer);
   Node& node = nodes_[node_index];
-  ObjectAccess access{std::bind_front(&SubscriptionFixture::OpenObject, this, GetNodeId(node_index)),
-                      std::bind_front(&SubscriptionFixture::PrefetchObject, this, GetNodeId(node_index)), kGiB};
+  ObjectAccess access{
+      std::bind_front(&SubscriptionFixture::OpenObject, this, GetNodeId(node_index)),
+      std::bind_front(&SubscriptionFixture::PrefetchObject, this, GetNodeId(node_index)), kGiB};
   consumer.node_index = node_index;
-  consumer.feed =
-      std::make_unique<SubscriptionFeed>(node.rpc, node.view, node.leaders, std::move(access), tunables_);
+  consumer.feed = std::make_unique<SubscriptionFeed>(node.rpc, node.view, node.leaders,
+                                                     std::move(access), tunables_);
   const auto reply = loop_.RunTask(consumer.feed->Subscribe(consumer.request));
   ASSERT_TRUE(reply.ok()) << reply.status().message();
   consumer.request.has_started_at_latest |= consumer.request.start == StartPosition::kLatest;
@@ -271,7 +274,8 @@ Task<bool> SubscriptionFixture::ConsumeBatch(TestConsumer& consumer) {
           << event.name << " skipped version " << skipped;
     }
     position = event.last_version;
-    events.push_back({event.name, event.version, event.last_version, event.kind, event.delivery_count});
+    events.push_back(
+        {event.name, event.version, event.last_version, event.kind, event.delivery_count});
   }
   consumer.events.insert(consumer.events.end(), events.begin(), events.end());
   if (!events.empty()) consumer.batch_sizes.push_back(events.size());
@@ -328,9 +332,9 @@ void SubscriptionFixture::StartMembers(size_t member_count, const std::string& p
 
 void SubscriptionFixture::ClearEvents() {
   for (TestConsumer& consumer : consumers_) {
- consumer.events.clear();
- consumer.start_times.clear();
- }
+    consumer.events.clear();
+    consumer.start_times.clear();
+  }
 }
 
 }  // namespace rostrum

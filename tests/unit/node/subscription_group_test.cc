@@ -16,6 +16,10 @@ using testing::SizeIs;
 
 constexpr uint64_t kSnapshotBytes = 300'000'000;
 
+ReceivedEvent MakeRepeat(const std::string& name, Version version) {
+  return {.name = name, .version = version, .delivery_count = 2};
+}
+
 class SubscriptionGroupTest : public SubscriptionFixture {
  protected:
   std::vector<size_t> GetEventCounts() const {
@@ -30,9 +34,15 @@ class SubscriptionGroupTest : public SubscriptionFixture {
   }
 
   // Returns the index of the node that received each name of one burst.
-  std::map<std::string, size_t> RunPeriod(size_t name_count) {
+  std::map<std::string, size_t> RunPeriod(size_t name_count, bool asks_for_plans = false) {
     ClearEvents();
-    CommitBurst("a", name_count, kSnapshotBytes);
+    if (asks_for_plans) {
+      for (size_t index = 0; index < name_count; ++index) {
+        StartPut(fmt::format("a/{}", index), kSnapshotBytes, index % consumers_.size());
+      }
+    } else {
+      CommitBurst("a", name_count, kSnapshotBytes);
+    }
     loop_.RunFor(5s);
     EXPECT_EQ(GetTotalEventCount(), name_count);
     std::map<std::string, size_t> receivers;
@@ -54,16 +64,24 @@ struct GroupShape {
 class GroupBalanceTest : public SubscriptionGroupTest,
                          public testing::WithParamInterface<GroupShape> {};
 
-TEST_P(GroupBalanceTest, AssignmentIsEvenFromTheSecondBurstAndSticky) {
+TEST_P(GroupBalanceTest, HashedAssignmentIsEvenFromTheSecondBurstAndSticky) {
+  const GroupShape shape = GetParam();
+  StartCluster(shape.member_count, shape.shard_count, shape.domain_count);
+  StartMembers(shape.member_count, "a/*");
+  RunPeriod(shape.name_count);
+  const auto receivers = RunPeriod(shape.name_count);
+  EXPECT_THAT(GetEventCounts(), Each(shape.name_count / shape.member_count));
+  for (size_t shard = 0; shard < shape.shard_count; ++shard) ChangeLeader(shard, shard + 1);
+  EXPECT_EQ(RunPeriod(shape.name_count), receivers);
+}
+
+TEST_P(GroupBalanceTest, PlannedAssignmentIsEvenFromTheFirstBurstAndSticky) {
   const GroupShape shape = GetParam();
   const size_t even_count = shape.name_count / shape.member_count;
   StartCluster(shape.member_count, shape.shard_count, shape.domain_count);
   StartMembers(shape.member_count, "a/*");
-  RunPeriod(shape.name_count);
-  RecordProperty("first_burst_max", std::to_string(std::ranges::max(GetEventCounts())));
-  EXPECT_THAT(GetEventCounts(), Each(Le(even_count + 2)));
-
-  const auto receivers = RunPeriod(shape.name_count);
+  const auto receivers = RunPeriod(shape.name_count, /*asks_for_plans=*/true);
+  EXPECT_EQ(RunPeriod(shape.name_count, /*asks_for_plans=*/true), receivers);
   EXPECT_THAT(GetEventCounts(), Each(even_count));
   const auto same_domain_count = std::ranges::count_if(receivers, [&](const auto& entry) {
     return std::stoul(entry.first.substr(2)) % shape.domain_count ==
@@ -157,7 +175,7 @@ TEST_F(SubscriptionGroupTest, RedeliversTheUnacknowledgedVersionsOfAClosedMember
   Acknowledge({"a/0", 2});
   Unsubscribe(consumers_[1]);
   loop_.RunFor(5ms);
-  EXPECT_THAT(consumers_[0].events, ElementsAre(ReceivedEvent{"a/0", 1}, ReceivedEvent{"a/0", 3}));
+  EXPECT_THAT(consumers_[0].events, ElementsAre(MakeRepeat("a/0", 1), testing::Field(&ReceivedEvent::version, 3)));
 }
 
 TEST_F(SubscriptionGroupTest, ExpiresAMemberWhoseUnregistrationIsLost) {
@@ -241,7 +259,7 @@ TEST_F(SubscriptionGroupTest, VoluntaryHandoverWaitsForAcknowledgementsWithoutPa
   EXPECT_THAT(GetEventCounts(), ElementsAre(2, 2));
 }
 
-TEST_F(SubscriptionGroupTest, NewMemberTakesNamesFromOneThatAcknowledgesAfterTheNextVersion) {
+TEST_F(SubscriptionGroupTest, MemberThatAcknowledgesAfterTheNextVersionKeepsItsNamesAndIsNamed) {
   StartCluster(8);
   StartMembers(1, "a/*");
   consumers_[0].acknowledges = false;
@@ -256,24 +274,28 @@ TEST_F(SubscriptionGroupTest, NewMemberTakesNamesFromOneThatAcknowledgesAfterThe
       Acknowledge({event.name, event.version - 1});
     event_count += GetTotalEventCount();
   }
-  EXPECT_THAT(GetEventCounts(), ElementsAre(2, 2));
-  EXPECT_EQ(event_count, 20 * 4 + 2);
+  EXPECT_THAT(GetEventCounts(), ElementsAre(4, 0));
+  EXPECT_EQ(event_count, 20 * 4);
+  EXPECT_THAT(ListProblems(), ElementsAre(testing::HasSubstr("polls without acknowledging")));
 }
 
 TEST_F(SubscriptionGroupTest, HandoverFromAMemberThatProcessesConcurrentlyRepeatsNothing) {
   StartCluster(8);
   StartMembers(1, "a/*");
-  consumers_[0].acknowledges = false;
-  std::deque<std::vector<ReceivedEvent>> events_in_progress(6);  // Each takes 30 s.
+  const auto use_thread_pool = [](TestConsumer& consumer) {
+    consumer.processing_time = 30s;
+    consumer.thread_count = 100;
+  };
+  use_thread_pool(consumers_[0]);
   size_t event_count = 0;
   for (int period = 0; period < 60; ++period) {
-    if (period == 10) StartPolling(Subscribe(5, {"a/*"}, "g"));
+    if (period == 10) {
+      use_thread_pool(Subscribe(5, {"a/*"}, "g"));
+      StartPolling(consumers_[1]);
+    }
     ClearEvents();
     CommitBurst("a", 4, kSnapshotBytes);
     loop_.RunFor(5s);
-    events_in_progress.push_back(consumers_[0].events);
-    for (const ReceivedEvent& event : events_in_progress.front()) Acknowledge(event);
-    events_in_progress.pop_front();
     loop_.RunFor(100ms);
     event_count += GetTotalEventCount();
   }
@@ -407,7 +429,7 @@ TEST_F(SubscriptionGroupTest, MemberDoesNotEndWhileItCouldInheritVersions) {
 
   Unsubscribe(consumers_[1]);
   loop_.RunFor(10ms);
-  EXPECT_THAT(consumers_[0].events, ElementsAre(ReceivedEvent{"a/0", 1}));
+  EXPECT_THAT(consumers_[0].events, ElementsAre(MakeRepeat("a/0", 1)));
   EXPECT_TRUE(consumers_[0].has_ended);
 }
 
