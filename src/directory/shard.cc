@@ -1,7 +1,6 @@
 #include "directory/shard.h"
 
 #include "base/scope_exit.h"
-#include "directory/runs/state/run_problems.h"
 #include "directory/state/map_update.h"
 #include "directory/state/shard_snapshot.h"
 
@@ -196,7 +195,7 @@ Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {
         status->divergent_voters.push_back(voter);
       }
     }
-    if (leader_) status->problems = ListRunProblems(*state_, leader_->context().GetLogTime());
+    if (leader_) status->problems = leader_->runs().ListProblems();
     if (leader_) {
       std::ranges::move(leader_->subscriptions().ListProblems(),
                         std::back_inserter(status->problems));

@@ -173,7 +173,7 @@ struct NameChange {
   Version position = 0;
   std::vector<FailedDelivery> failures;
   Duration keep_time{};  // For kKeep: until then, the name moves only if it is fully acknowledged.
-  uint64_t number = 0;  // Counts from 1 for each shard.
+  uint64_t number = 0;   // Counts from 1 for each shard.
 };
 
 enum class ShardProgress : uint8_t {

@@ -30,7 +30,9 @@ class CompletionMeter {
   }
 
   // Corrects the last completion, which has happened `delay` before it was recorded.
-  void RemoveBusyTime(Duration delay) { seconds_ = std::max(seconds_ - ToSeconds(delay), seconds_ / 64); }
+  void RemoveBusyTime(Duration delay) {
+    seconds_ = std::max(seconds_ - ToSeconds(delay), seconds_ / 64);
+  }
   void ForgetSamples() { amount_ = seconds_ = 0; }
   void DiscardPendingTime(TimePoint now) {
     pending_time_ = {};

@@ -142,13 +142,16 @@ void GroupAssigner::RefreshSummary() {
   const uint64_t recent_count = std::min<uint64_t>(completion_count_, 4 * members_.size());
   std::vector<double> service_seconds;
   std::vector<double> seconds_per_byte;
+  std::vector<double> hold_seconds;
   for (MemberModel& member : members_ | std::views::values) {
     member.ForgetOutdatedSpeeds(completion_count_ - recent_count, now);
     service_seconds.push_back(member.GetOwnSpeeds().service_seconds);
     seconds_per_byte.push_back(member.GetOwnSpeeds().seconds_per_byte);
+    hold_seconds.push_back(member.GetOwnSpeeds().hold_seconds);
   }
   summary_ = {.median = {FindKnownMedian(std::move(service_seconds)),
-                         FindKnownMedian(std::move(seconds_per_byte))},
+                         FindKnownMedian(std::move(seconds_per_byte)),
+                         FindKnownMedian(std::move(hold_seconds))},
               .min_load = std::numeric_limits<double>::infinity(),
               .expiry = now + tunables_.GetReportInterval(members_.size())};
   for (MemberModel& member : members_ | std::views::values) {

@@ -51,13 +51,14 @@ void MemberModel::UpdateWeight(const MemberSpeeds& median, double typical_size, 
   // Differences below these are noise, and would move names for nothing.
   constexpr double kMinRatio = 4.0 / 3;
   constexpr double kMinDifferenceSeconds = 0.02;
-  const double cost = Forecast(median, now).GetCost(typical_size);
+  const MemberForecast forecast = Forecast(median, now);
+  const double cost = forecast.GetCost(typical_size);
   const double median_cost = MemberForecast{median}.GetCost(typical_size);
   const auto is_significant = [](double ratio) {
     return ratio > kMinRatio || ratio < 1 / kMinRatio;
   };
-  if (median_cost == 0 || std::abs(cost - median_cost) < kMinDifferenceSeconds ||
-      !is_significant(median_cost / cost)) {
+  if (median_cost == 0 || forecast.has_spare_threads ||
+      std::abs(cost - median_cost) < kMinDifferenceSeconds || !is_significant(median_cost / cost)) {
     weight_ = kDefaultMemberWeight;
     return;
   }
@@ -69,9 +70,9 @@ bool MemberModel::IsReceiveOverdue(TimePoint now) const {
   const double expected_seconds =
       static_cast<double>(planned_bytes_) * receive_meter_.GetSecondsPerUnit();
   return was_receive_overdue_ ||
-         (plan_count_ > 0 && ToSeconds(receive_meter_.GetPendingTime(now)) >
-                                 tunables_.lateness_factor * expected_seconds +
-                                     2 * ToSeconds(tunables_.min_gain) &&
+         (plan_count_ > 0 &&
+          ToSeconds(receive_meter_.GetPendingTime(now)) >
+              tunables_.lateness_factor * expected_seconds + 2 * ToSeconds(tunables_.min_gain) &&
           expected_seconds > 0);
 }
 
@@ -83,7 +84,8 @@ void MemberModel::AddPlan(uint64_t size, TimePoint now) {
 }
 
 void MemberModel::RemovePlan(uint64_t size, std::optional<Duration> arrival_age, TimePoint now) {
-  if (arrival_age && IsReceiveOverdue(now)) receive_meter_.ForgetSamples();  // The link has changed.
+  if (arrival_age && IsReceiveOverdue(now))
+    receive_meter_.ForgetSamples();  // The link has changed.
   was_receive_overdue_ = false;
   planned_bytes_ -= size;
   --plan_count_;
@@ -108,18 +110,18 @@ void MemberModel::RecordRelief(bool had_fair_share, TimePoint now) {
 
 MemberSpeeds MemberModel::GetOwnSpeeds() const {
   return {has_current_speeds_ ? ToSeconds(state_.service_time) : 0,
-          receive_meter_.GetSecondsPerUnit()};
+          receive_meter_.GetSecondsPerUnit(), ToSeconds(state_.min_hold_time)};
 }
 
 MemberForecast MemberModel::Forecast(const MemberSpeeds& median, TimePoint now) const {
   MemberForecast forecast{GetOwnSpeeds()};
-  auto& [service_seconds, seconds_per_byte] = forecast.speeds;
+  auto& [service_seconds, seconds_per_byte, hold_seconds] = forecast.speeds;
+  if (hold_seconds == 0) hold_seconds = median.hold_seconds;
   if (service_seconds == 0) service_seconds = median.service_seconds;
   if (seconds_per_byte == 0) seconds_per_byte = median.seconds_per_byte;
   if (seconds_per_byte == 0) seconds_per_byte = kAssumedSecondsPerByte;
 
   const double busy_seconds = GetBusySeconds(now);
-  const double hold_seconds = ToSeconds(state_.min_hold_time);
   forecast.is_overdue =
       busy_seconds > 2 * std::max(service_seconds, hold_seconds) + ToSeconds(tunables_.min_gain);
   if (busy_seconds > hold_seconds) service_seconds = std::max(service_seconds, 0.75 * busy_seconds);
@@ -127,13 +129,18 @@ MemberForecast MemberModel::Forecast(const MemberSpeeds& median, TimePoint now) 
     forecast.current_remainder = PredictRemainder(service_seconds, busy_seconds);
   const uint64_t waiting_count =
       state_.queued_count + plan_count_ + std::max<uint64_t>(state_.held_count, 1) - 1;
-  // A member that processes several versions at once holds that many without any of them waiting.
-  const double overlap_seconds =
-      state_.is_waiting ? std::max(hold_seconds - service_seconds, 0.0) : 0;
-  forecast.compute_backlog = std::max(
-      forecast.current_remainder + static_cast<double>(waiting_count) * service_seconds -
-          overlap_seconds,
-      ToSeconds(GetRemainingTime(now, expected_finish_time_)));
+  forecast.compute_backlog =
+      forecast.current_remainder + static_cast<double>(waiting_count) * service_seconds;
+  // In a thread pool, only the time for which versions are held shows whether they wait.
+  if (state_.is_waiting && state_.held_count > 1 && hold_seconds > 2 * service_seconds) {
+    const double age_seconds = ToSeconds(state_.oldest_held_age + (now - report_time_));
+    forecast.has_spare_threads = age_seconds <= tunables_.lateness_factor * hold_seconds;
+    forecast.compute_backlog =
+        std::max(age_seconds - tunables_.lateness_factor * hold_seconds, 0.0) +
+        static_cast<double>(state_.queued_count + plan_count_) * service_seconds;
+  }
+  forecast.compute_backlog =
+      std::max(forecast.compute_backlog, ToSeconds(GetRemainingTime(now, expected_finish_time_)));
   if (plan_count_ > 0) {
     const double pending_seconds = ToSeconds(receive_meter_.GetPendingTime(now));
     const auto planned_bytes = static_cast<double>(planned_bytes_);

@@ -14,6 +14,7 @@ namespace rostrum {
 struct MemberSpeeds {
   double service_seconds = 0;
   double seconds_per_byte = 0;
+  double hold_seconds = 0;  // See MemberState::min_hold_time.
 };
 
 // When a member will be done with its work. All times are in seconds from now.
@@ -38,7 +39,9 @@ struct MemberForecast {
   double current_remainder = 0;  // Of the version in progress.
   double compute_backlog = 0;    // Of all its versions, the planned ones included.
   double receive_backlog = 0;
-  bool is_idle = false;     // It waits in a poll, and has no work.
+  bool is_idle = false;  // It waits in a poll, and has no work.
+  // It processes several versions at once and none waits, so it may be faster than it has shown.
+  bool has_spare_threads = false;
   bool is_overdue = false;  // It has completed nothing for much longer than usual.
 };
 

@@ -74,7 +74,8 @@ void GroupMember::EndPoll(bool is_idle) {
 }
 
 void GroupMember::OnObjectArrived(ObjectId object) {
-  if (arrived_objects_.size() < kMaxArrivalCount) arrived_objects_.emplace_back(object, loop_.GetTime());
+  if (arrived_objects_.size() < kMaxArrivalCount)
+    arrived_objects_.emplace_back(object, loop_.GetTime());
   changed_.NotifyAll();
 }
 
@@ -205,7 +206,7 @@ std::vector<BacklogOffer> GroupMember::ListBacklogOffers() {
   if (!ledger.CanHandOverHeldNames()) {
     std::erase_if(offers, [](const BacklogOffer& offer) { return offer.is_held; });
   } else if (offers.empty() && reported_state_.completed_count > 0 &&
- loop_.HasPassed(next_lagging_offer_time_)) {
+             loop_.HasPassed(next_lagging_offer_time_)) {
     // A member that feeds a thread pool has its backlog in the client.
     if (const auto event = ledger.FindLaggingName(min_wait_time)) {
       offers.push_back({.name = event->name,

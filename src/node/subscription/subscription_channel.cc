@@ -289,7 +289,8 @@ void SubscriptionChannel::ReturnName(const std::string& name, std::optional<Subs
 }
 
 void SubscriptionChannel::KeepName(const std::string& name) {
-  AddChange({.kind = NameChangeKind::kKeep, .name = name, .keep_time = context_.ledger.GetKeepTime()});
+  AddChange(
+      {.kind = NameChangeKind::kKeep, .name = name, .keep_time = context_.ledger.GetKeepTime()});
 }
 
 void SubscriptionChannel::ListNameOffers(size_t max_count, std::vector<NameOffer>& offers) {

@@ -122,7 +122,7 @@ TEST_F(SubscriptionGroupTest, NamesStopMovingAlthoughLoadReportsAreSlow) {
 TEST_F(SubscriptionGroupTest, BalancesBytesAndNotNames) {
   StartCluster(8);
   StartMembers(2, "a/*");
-  for (int period = 0; period < 2; ++period) {
+  for (int period = 0; period < 3; ++period) {
     ClearEvents();
     CommitBurst("a", 10, 10 * kMiB);
     CommitVersion("a/large", 100 * kMiB);
@@ -175,7 +175,8 @@ TEST_F(SubscriptionGroupTest, RedeliversTheUnacknowledgedVersionsOfAClosedMember
   Acknowledge({"a/0", 2});
   Unsubscribe(consumers_[1]);
   loop_.RunFor(5ms);
-  EXPECT_THAT(consumers_[0].events, ElementsAre(MakeRepeat("a/0", 1), testing::Field(&ReceivedEvent::version, 3)));
+  EXPECT_THAT(consumers_[0].events,
+              ElementsAre(MakeRepeat("a/0", 1), testing::Field(&ReceivedEvent::version, 3)));
 }
 
 TEST_F(SubscriptionGroupTest, ExpiresAMemberWhoseUnregistrationIsLost) {
