@@ -52,6 +52,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## Subscriptions (`directory/subscription`)
 
 - [Assigning a group's names without an assigner](group-assignment.md)
+- [One assigner, and versions that choose their member](group-assigner.md)
+- [Acknowledgements in batches](batched-acknowledgements.md)
 - [Keeping pollers away from a shard](pollers.md)
 
 ## Runs and checkpoints (`directory/runs`, `archive`)

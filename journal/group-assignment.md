@@ -1,5 +1,7 @@
 # Assigning a group's names without an assigner
 
+[One assigner](group-assigner.md) has replaced this design. Commit 66f9ddb has its code.
+
 ## Problem
 
 600 snapshot names go to 200 analysis ranks. A burst's worst hand-off is set by the member with the most

@@ -1,0 +1,57 @@
+# One assigner, and versions that choose their member
+
+## Problem
+
+[Each shard balanced its own names](group-assignment.md) by offered bytes, and never measured what a member completed. With three names per member and
+analysis 84% busy, one death left three members over 100% busy for good, while the others idled. A slow link or a slow member had the same effect, and
+`status` named nothing.
+
+## Options
+
+`GroupBalancingTest` runs the real shard, node and assigner code in simulated time. The same test, without its checks of `status`, ran against the balancing
+shards of commit 66f9ddb. It has 60 names on 20 members, one burst a second and 0.28 s per version; the fault is at burst 5. Figures are the worst time in
+seconds from a burst's start until a version's processing starts, over bursts 6 to 60, for one seed. Noise is log-normal with a deviation of 0.3.
+
+| Case | Limit | Shards: 1 kB, 30 MB | Assigner: 1 kB, 30 MB | Versions that changed member | Bytes per byte put, 30 MB |
+| --- | --- | --- | --- | --- | --- |
+| No fault | 0.56 | 0.60, 0.63 | 0.59, 0.62 | 0, 0 | 1.00 |
+| With noise | | 1.28, 1.14 | 0.88, 1.04 | 11%, 4.5% | 1.04 |
+| A member leaves | 0.84 | 7.4, 7.4, growing | 0.92, 1.01 | 5%, 5% | 1.00 |
+| With noise | | 7.9, 7.7, growing | 0.91, 1.15 | 12%, 7% | 1.06 |
+| A member needs 0.40 s | 0.84 | 11.7, 11.7, growing | 0.87, 1.02 | 2%, 2% | 1.00 |
+| With noise | | 15.0, 12.7, growing | 0.86, 1.11 | 11%, 6% | 1.05 |
+
+| Other cases | Limit | Shards | Assigner |
+| --- | --- | --- | --- |
+| 24 names on links from 0.5 to 1.5 times the mean, 80% load, after five bursts | 0.80 | 58.6, growing | 0.92 |
+| One of six links at a tenth for 5 s; from 2 s after it recovers | 0.60 | 42.6 | 0.81 |
+| First burst, 600 puts of 300 MB on 200 members | 0.90 | 2.21 | 0.92 |
+| A member leaves, and all poll for a thread pool | 0.84 | 13.0, growing | 1.44 |
+| 80 tasks of 0.1 s on 4 members, one ten times slower; start of the last | 2.5 | 19.0 | 2.50 |
+
+A model that only planned, at each put, was slower under noise than no move at all (1.45 against 1.18 s). Here noise makes the assigner faster than fixed names,
+because most of its moves are made late, when a member is idle, and need no prediction. The 30 MB columns show the price of binding early: a second transfer
+must gain half a service time, so those cases stay 0.1 to 0.25 s above the small objects'.
+
+## Decisions
+
+- **The member's node gives names away.** Only it knows which events the client has not received. It discards them and tells the shard, so a move needs no
+  round trip to take them back, and cannot repeat a version whatever the assigner believes. Shards send the assigner nothing but plans.
+- **The even split comes from the previous burst's peak.** When a burst begins, the outstanding work is near zero, and every second name would look late.
+- **A queued version moves only after half a service time.** Before that, a member is idle only because its own versions have not arrived.
+- **Equal loads are still a rule.** Hashing gives the busiest of 200 members 7 to 11 of 600 names. One loop in the assigner evens that before the second burst. A
+  member that was late with a fair share is exempt for 15 s; otherwise the two rules undo each other.
+- **A member that polls for an overdue name keeps it.** The earlier design moved the name and repeated its versions after 10 s. Now such a member delays a moving
+  name by about its usual hold time, once in eight of those, and `status` names it.
+- **Events in the client stay there.** Taking them back needs a thread in the client. A batch grows only while the client finishes one within 5 ms, and has one event
+  with `ack_timeout` or `max_deliveries`.
+
+## What failed
+
+| Attempt | Result | Change |
+| --- | --- | --- |
+| A moved version joined the end of its new member's queue | With noise, single versions took 1.76 and 1.80 s: they moved just before a burst, and waited behind it | It goes first: 1.15 and 1.11 s |
+| The receive rate was only averaged | A link that fell to a tenth got six more objects, and `status` missed it: 5.0 s. Each new plan even lowered the forecast, since the elapsed time was subtracted from more bytes | An overdue transfer replaces the estimate: 1.0 s, and 0.81 s with the next row's change |
+| A sole member reported rarely | The first member to join seemed to receive slowly, and lost all its names in the second burst | Arrivals carry their age |
+| A thread pool's backlog was its held count times its service time | Two pools with 30 s per version and idle threads exchanged a name every 35 s, which stalled it each time | Only hold time above the member's minimum counts as waiting |
+| A node dropped a returned name's events until the shard's count of changes reached its own | A new leader counts from 0, so the name stalled or skipped versions. Random tunables with leader changes found it in 18 of 20 seeds | The node keeps the highest confirmed count |
