@@ -28,6 +28,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Failure detection without the controller](failure-detection.md)
 - [The pause after a silent failure](failure-pause.md)
 - [False suspicions and elections sustained an overload](overload-feedback.md)
+- [Slow leaders, degraded nodes and cut paths](degraded-nodes.md)
+- [The cost of a membership change at 10,000 nodes](membership-at-10000-nodes.md)
 - [What lets `down` report success](down-evidence.md)
 
 ## Directory (`directory`)
@@ -73,6 +75,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 
 ## Memory and disk (`store`)
 
+- [One capacity rule instead of reservations](capacity-rule.md)
 - [Best-fit ranges against fixed frames](arena-allocator.md)
 - [The arena's pages and allocator](arena-pages.md)
 - [Saturated pairs in a small arena](saturated-arena.md)
@@ -98,6 +101,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## Puts and the node (`node`)
 
 - [The replica on the consumer's node, or on an idle peer](replica-placement.md)
+- [Why the first burst took two transfers](first-burst.md)
+- [One hedge rule for puts](put-hedging.md)
 - [Hand-off speed: the roofline, and the comparison with the baseline](handoff-speed.md)
 - [The rate of small puts](small-put-rate.md)
 - [Signals and limits that end every node at once](process-limits.md)
@@ -109,6 +114,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Exits and signal handlers in the client](exit-and-signals.md)
 - [Which batches a commit acknowledges](prefetched-batches.md)
 - [The caller names the trained batches](explicit-batch-ids.md)
+- [A dataset's cost must not grow with its backlog](dataset-backlog.md)
+- [A client's resident set](client-resident-set.md)
 
 ## Launching (`launch`)
 
@@ -130,6 +137,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 
 ## Tests and reviews
 
+- [Continuous integration in a third of the time](continuous-integration.md)
 - [Seeded simulation](simulation.md)
 - [A week of failures in one run](soak.md)
 - [Checking the promises from outside](independent-check.md)

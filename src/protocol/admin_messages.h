@@ -8,10 +8,21 @@
 
 #include "protocol/cluster_map.h"
 #include "protocol/directory_messages.h"
+#include "protocol/duration_histogram.h"
 #include "protocol/message.h"
+#include "protocol/node_condition.h"
 #include "protocol/shutdown_messages.h"
 
 namespace rostrum {
+
+// A node's replicas, including those that its versions with lineage lack, and the limits of puts.
+struct CapacityUsage {
+  uint64_t used_bytes = 0;
+  uint64_t limit_bytes = 0;
+  uint64_t durable_limit_bytes = 0;
+  uint64_t used_copy_count = 0;
+  uint64_t limit_copy_count = 0;
+};
 
 struct NodeUsage {
   uint64_t ram_capacity_bytes = 0;
@@ -21,6 +32,7 @@ struct NodeUsage {
   // Object bytes since the process started.
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
+  uint64_t hedged_bytes = 0;  // Sent to further targets of the puts that the node coordinates.
   uint64_t disk_written_bytes = 0;
   uint64_t disk_read_bytes = 0;
   Duration cpu_time{};
@@ -35,6 +47,10 @@ struct NodeUsage {
   uint64_t flush_free_bytes = 0;      // What a flush can write to the filesystem.
   uint64_t filesystem_id = 0;         // Equal on the nodes that share a filesystem. 0 is unknown.
   uint64_t max_copy_count = 0;
+  CapacityUsage capacity;
+  // Of the committed puts that the node has coordinated: all of PutTimings, and its `commit`.
+  DurationHistogram put_times;
+  DurationHistogram commit_times;
 };
 
 struct NodeStatus {
@@ -42,6 +58,7 @@ struct NodeStatus {
   bool is_suspect = false;
   NodeUsage usage;        // Zero if the node did not answer.
   bool is_ready = false;  // The node answered, as a member of an initialized space.
+  NodeCondition condition;
 };
 
 struct GroupSummary {
@@ -76,6 +93,7 @@ struct InitRequest {
 
   uint32_t expected_node_count = 0;
   Duration timeout{};
+  uint32_t planned_node_count = 0;  // Including those that may join later. It sizes the directory.
 };
 
 struct StatusRequest {

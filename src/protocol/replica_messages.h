@@ -19,8 +19,15 @@ struct LoadReport {
   uint64_t incoming_bytes = 0;  // Reserved and not received yet.
 };
 
-struct StoreReplicaReply {
+struct ReplicaProgress {
   uint64_t received_bytes = 0;
+  // These show whether the node's link is full or slow.
+  uint64_t link_bytes = 0;      // Received for any purpose, since the process started.
+  uint32_t transfer_count = 0;  // The copies of puts that it is receiving.
+};
+
+struct StoreReplicaReply {
+  ReplicaProgress progress;
   std::optional<ReplicaClaim> claim;  // Set once the copy is complete and as durable as requested.
   uint64_t checksum = 0;              // Of the complete copy.
   LoadReport load;
@@ -45,6 +52,8 @@ struct StoreReplicaRequest {
   // Fails with kNotFound if the lease has ended. A new copy would lack the uploaded chunks.
   bool is_renewal = false;
   AdmissionClass admission;
+  std::optional<uint32_t>
+      chunk_limit;  // If set, the node fetches only the chunks below this index.
 };
 
 // Divides a version's replicas, so that a flush of all nodes writes one of each version first.
@@ -60,7 +69,7 @@ struct PutEndedNotice {
 
   ObjectId object;
   std::optional<ReplicaId> committed_replica;
-  Version version = 0;
+  Version version = 0;  // Set if the put has committed, with or without this holder.
   FlushRole flush_role;
 };
 
@@ -100,14 +109,9 @@ struct ReplicateVersionRequest {
   std::optional<ReplicaId> replaces;
   bool is_overflow = false;                    // The node declines unless its own spill keeps up.
   std::optional<Duration> time_until_overdue;  // The transfer then becomes TrafficClass::kOverdue.
-  uint64_t reserved_bytes = 0;  // What puts have to leave free for the shard's further repairs.
-  bool may_compact =
-      false;  // Other nodes have refused, so this one may move smaller replicas away.
-  bool yields_to_puts = false;       // Lineage still protects the version in part (I19).
-  uint64_t reserved_copy_count = 0;  // The number of repairs in `reserved_bytes`.
-  // The nodes whose replicas of the version are not live or, in a drain, are draining.
-  std::vector<NodeId> former_holders;
-  bool is_regenerated = false;  // Its first copy has then taken the version's reservation.
+  // Other nodes have refused, so this one may move replicas away.
+  bool may_compact = false;
+  bool is_conversion = false;  // Lineage still protects the version in part.
 };
 
 // Returns the bytes of an inline object. Fails with kNotFound if the node has no complete copy.

@@ -1,6 +1,9 @@
 #include "node/replica/replica_receiver.h"
 
+#include <numeric>
+
 #include "base/errors.h"
+#include "base/scope_exit.h"
 #include "node/replica/put_purpose.h"
 #include "protocol/arrival_messages.h"
 #include "store/copy_completion.h"
@@ -17,7 +20,9 @@ struct ReplicaReceiver::Lease {
   NodeId coordinator{};
   Incarnation coordinator_incarnation{};
   TimePoint expiry_time = kNoDeadline;
+  bool is_for_consumer = false;
   std::vector<NodeId> sources;
+  std::optional<uint32_t> chunk_limit;
   Status failure;  // Not reported to the coordinator yet.
   Notifier changed;
   TaskGroup filling;
@@ -25,20 +30,20 @@ struct ReplicaReceiver::Lease {
 
 ReplicaReceiver::ReplicaReceiver(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
                                  ReplicaClaims& claims, ReplicaVerifier& verifier,
-                                 RepairAdmission& admission, ForcedCopyEvictor& forced_copies,
-                                 TransferCounters& inline_counters)
+                                 ReplicaRelocator& relocator, TransferCounters& inline_counters)
     : loop_(rpc.loop()),
+      rpc_(rpc),
       view_(view),
       store_(store),
       transfer_(transfer),
       claims_(claims),
       verifier_(verifier),
-      admission_(admission),
-      forced_copies_(forced_copies),
+      relocator_(relocator),
       inline_counters_(inline_counters),
       handlers_(rpc.dispatcher()) {
   handlers_.Register(this, &ReplicaReceiver::HandleStoreReplica);
   handlers_.Register(this, &ReplicaReceiver::HandlePutEnded);
+  handlers_.Register(this, &ReplicaReceiver::HandleReleasePutCopy);
 }
 
 ReplicaReceiver::~ReplicaReceiver() = default;
@@ -48,23 +53,20 @@ Task<Result<ReplicaClaim>> ReplicaReceiver::ClaimCopy(std::shared_ptr<Copy> copy
   claims_.SetPutActive(copy->GetDescriptor().id, true);
   std::shared_ptr<void> reservation;
   if (durability == Durability::kDisk && copy->PinMemory() && !store_.IsOnDisk(*copy))
-    reservation = co_await admission_.ProvideDiskSpace(copy->GetDescriptor());
+    reservation = co_await relocator_.ProvideDiskSpace(copy->GetDescriptor());
   co_return co_await verifier_.ClaimCopy(std::move(copy), durability);
 }
 
 Task<Result<std::shared_ptr<Copy>>> ReplicaReceiver::CreateCopy(ObjectDescriptor object,
                                                                 Bytes inline_data,
-                                                                CopyPurpose purpose) {
+                                                                CopyOptions options) {
   // The coordinator has other candidates, so a full node declines without waiting.
   const TimePoint now = loop_.GetTime();
   auto creation = object.IsInline()
-                      ? store_.CreateInlineCopy(object, std::move(inline_data), purpose, now)
-                      : store_.CreateCopy(object, purpose, now);
+                      ? store_.CreateInlineCopy(object, std::move(inline_data), options, now)
+                      : store_.CreateCopy(object, options, now);
   Result<std::shared_ptr<Copy>> copy = co_await creation;
-  if (copy.code() == ErrorCode::kBackpressure) admission_.HandleRefusedPut(object, purpose);
-  if (copy.ok()) admission_.RecordAdmittedPut();
-  if (copy.ok() && purpose == CopyPurpose::kForcedRegeneration)
-    forced_copies_.RecordCopy(object.id);
+  if (copy.code() == ErrorCode::kBackpressure) relocator_.HandleRefusedPut(object, options);
   co_return copy;
 }
 
@@ -107,17 +109,21 @@ Task<Result<StoreReplicaReply>> ReplicaReceiver::HandleStoreReplica(StoreReplica
   // The coordinator does not renew the lease while it commits, which can take an election.
   lease->expiry_time = loop_.MakeDeadline(4 * failure_timeout);
 
-  const bool is_filling = lease->filling.GetTaskCount() > 0 && lease->sources == request.sources;
-  if (!is_filling && lease->failure.ok() && !FindClaim(object, request.durability)) {
+  const bool has_new_fetch =
+      !lease->copy->GetChecksum() &&
+      (lease->sources != request.sources || lease->chunk_limit != request.chunk_limit);
+  if ((has_new_fetch || lease->filling.GetTaskCount() == 0) && lease->failure.ok() &&
+      !FindClaim(object, request.durability)) {
     lease->filling.CancelAll();
     lease->sources = std::move(request.sources);
+    lease->chunk_limit = request.chunk_limit;
     lease->filling.Spawn(FillAndClaim(*lease, request.durability));
   }
   if (lease->filling.GetTaskCount() > 0 && request.wait_time > Duration::zero()) {
     co_await lease->changed.Wait(loop_.MakeDeadline(std::min(request.wait_time, failure_timeout)));
   }
   if (!lease->failure.ok()) co_return std::exchange(lease->failure, Status());
-  co_return StoreReplicaReply{.received_bytes = lease->copy->GetReadyBytes(),
+  co_return StoreReplicaReply{.progress = GetProgress(*lease),
                               .claim = FindClaim(object, request.durability),
                               .checksum = lease->copy->GetChecksum().value_or(0),
                               .load = store_.GetLoad()};
@@ -125,11 +131,26 @@ Task<Result<StoreReplicaReply>> ReplicaReceiver::HandleStoreReplica(StoreReplica
 
 void ReplicaReceiver::HandlePutEnded(const PutEndedNotice& notice) {
   const auto entry = leases_.find(notice.object);
+  if (entry != leases_.end())
+    EndLease(notice, notice.version != 0 && entry->second->is_for_consumer);
+}
+
+Result<EmptyReply> ReplicaReceiver::HandleReleasePutCopy(ReleasePutCopyRequest request) {
+  EndLease({.object = request.object}, /*keeps_chunks=*/true);
+  return EmptyReply();
+}
+
+void ReplicaReceiver::EndLease(const PutEndedNotice& notice, bool keeps_chunks) {
+  const auto entry = leases_.find(notice.object);
   if (entry == leases_.end()) return;
   const std::shared_ptr<Lease> lease = std::move(entry->second);
   leases_.erase(entry);
   lease->filling.CancelAll();
   lease->changed.NotifyAll();
+  if (keeps_chunks && claims_.Find(notice.object) == nullptr && !lease->copy->GetChecksum() &&
+      lease->copy->PinMemory()) {
+    return store_.DemoteCopy(*lease->copy);
+  }
   EndPut(notice);
   // The notice may confirm the copy of an earlier lease, which a delayed request has replaced.
   if (claims_.Find(notice.object) == nullptr && store_.FindCopy(notice.object) == lease->copy) {
@@ -141,15 +162,14 @@ Task<Result<std::shared_ptr<ReplicaReceiver::Lease>>> ReplicaReceiver::CreateLea
     StoreReplicaRequest& request) {
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(request.object));
   ROSTRUM_CO_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
-  ROSTRUM_CO_RETURN_IF_ERROR(
-      store_.AdmitLeadingPut(request.object, request.admission.run_reserve_count));
-  CopyPurpose purpose = GetPutPurpose(request.admission);
-  if (request.is_for_consumer) purpose = CopyPurpose::kDelivery;
+  CopyOptions options = GetCopyOptions(request.admission);
+  if (request.is_for_consumer) options.purpose = CopyPurpose::kDelivery;
   inline_counters_.received_bytes += request.inline_data.size();
   const Result<std::shared_ptr<Copy>> copy =
-      co_await CreateCopy(std::move(request.object), std::move(request.inline_data), purpose);
+      co_await CreateCopy(std::move(request.object), std::move(request.inline_data), options);
   ROSTRUM_CO_RETURN_IF_ERROR(copy);
   auto lease = std::make_shared<Lease>(loop_, *copy);
+  lease->is_for_consumer = request.is_for_consumer;
   leases_.emplace((*copy)->GetDescriptor().id, lease);
   if (!request.is_for_consumer && !(*copy)->GetDescriptor().IsInline()) {
     domain_balance_.RecordSharedObject(request.coordinator, (*copy)->GetDescriptor().size);
@@ -161,16 +181,63 @@ Task<Result<std::shared_ptr<ReplicaReceiver::Lease>>> ReplicaReceiver::CreateLea
 
 Task<> ReplicaReceiver::FillAndClaim(Lease& lease, Durability durability) {
   if (!lease.copy->GetChecksum()) {
-    const FetchOptions options{.sources = lease.sources};
     auto filling = lease.sources.empty() ? AwaitCompletion(loop_, lease.copy, kNoDeadline)
-                                         : transfer_.Fetch(lease.copy, options);
+                                         : FetchChunks(lease);
     lease.failure = co_await filling;
+  }
+  if (lease.failure.ok() && !lease.copy->GetChecksum()) {
+    SendProgress(lease);
+    co_await std::suspend_always();  // Until a request changes the chunk limit.
   }
   if (lease.failure.ok()) {
     const Result<ReplicaClaim> claim = co_await ClaimCopy(lease.copy, durability);
     lease.failure = claim.status();
   }
   lease.changed.NotifyAll();
+}
+
+Task<Status> ReplicaReceiver::FetchChunks(Lease& lease) {
+  if (lease.chunk_limit == 0) co_return Status();
+  FetchOptions options{.sources = lease.sources};
+  if (lease.chunk_limit && lease.chunk_limit < lease.copy->GetDescriptor().GetChunkCount()) {
+    options.chunk_indexes.resize(*lease.chunk_limit);
+    std::iota(options.chunk_indexes.begin(), options.chunk_indexes.end(), 0);
+  }
+  const auto entry = fetching_leases_.insert(fetching_leases_.end(), &lease);
+  const ScopeExit erase_entry([&] { fetching_leases_.erase(entry); });
+  SendProgress(lease);  // It opens the connection before the chunks fill the link.
+  if (reporting_.GetTaskCount() == 0) reporting_.Spawn(ReportProgress());
+  while (true) {
+    const Status status = co_await transfer_.Fetch(lease.copy, options);
+    // A connection can time out in the congestion of this node's own link. No other node could
+    // replace this copy as the delivery, and the coordinator hedges it if it stays behind.
+    if (status.code() != ErrorCode::kUnavailable || !lease.is_for_consumer) co_return status;
+    co_await Sleep(loop_, view_.settings().GetSuspicionTimeout() / 8);
+  }
+}
+
+ReplicaProgress ReplicaReceiver::GetProgress(const Lease& lease) const {
+  return {.received_bytes = lease.copy->GetReadyBytes(),
+          .link_bytes = transfer_.GetCounters().received_bytes,
+          .transfer_count = static_cast<uint32_t>(fetching_leases_.size())};
+}
+
+void ReplicaReceiver::SendProgress(const Lease& lease) {
+  rpc_.Send(lease.coordinator, ReplicaProgressNotice{lease.copy->GetDescriptor().id,
+                                                     view_.local_node(), GetProgress(lease)});
+}
+
+// The interval is half of the PeerProber's shortest timeout, so that a full inbound link, which
+// delays the probes, causes no suspicion.
+Task<> ReplicaReceiver::ReportProgress() {
+  constexpr size_t kMaxNoticesPerInterval = 20;
+  const Duration interval = view_.settings().GetSuspicionTimeout() / 20;
+  while (!fetching_leases_.empty()) {
+    const auto interval_count =
+        static_cast<int64_t>(DivideRoundingUp(fetching_leases_.size(), kMaxNoticesPerInterval));
+    co_await Sleep(loop_, interval_count * interval);
+    for (const Lease* lease : fetching_leases_) SendProgress(*lease);
+  }
 }
 
 std::optional<ReplicaClaim> ReplicaReceiver::FindClaim(ObjectId object, Durability durability) {

@@ -62,7 +62,7 @@ def test_puts_follow_a_deletion_by_another_client(start_cluster, size, shared_me
     assert [future.result().version for future in futures] == list(range(1, 51))
 
 
-@pytest.mark.parametrize("size", [1_000_000, 80_000_000])
+@pytest.mark.parametrize("size", [1_000_000, 68_000_000])
 def test_allocation_commits_after_a_deletion_by_another_client(start_cluster, size):
     cluster = start_cluster(3, ram="128MB", disk="0")
     writer = cluster.connect("n0")
@@ -77,7 +77,7 @@ def test_allocation_commits_after_a_deletion_by_another_client(start_cluster, si
 def test_commit_after_a_deletion_needs_no_second_copy(start_cluster, node_count, shared_memory):
     cluster = start_cluster(node_count, ram="64MB", disk="0", tolerated_failures=node_count // 2)
     client = cluster.connect("n0", shared_memory=shared_memory)
-    with client.allocate("field/0", 40_000_000, "u1") as allocation:
+    with client.allocate("field/0", 34_000_000, "u1") as allocation:
         allocation.data[:] = 7
         cluster.connect().delete_stream("field")
     assert (client.get("field/0", version=1).data == 7).all()

@@ -4,18 +4,20 @@ from network_faults import block_both_directions
 
 
 def test_repair_finishes(create_cluster, shape_network):
-    cluster = create_cluster(7, shards=1, ram="16MB", disk="16MB")
+    cluster = create_cluster(8, shards=1, ram="16MB", disk="16MB")
     network = shape_network(cluster)
-    # Only the two nodes that join later, and so do not lead, have capacity for the object.
-    *cluster.nodes, holder, target = cluster.nodes
+    # Only the nodes that join later, and so do not lead, have capacity for the object. A put needs
+    # three of them.
+    *cluster.nodes, holder, target, spare_node = cluster.nodes
     cluster.start()
-    for node in (holder, target):
+    for node in (holder, target, spare_node):
         cluster.nodes.append(node)
         node.options |= {"ram": "128MB", "disk": "128MB"}
         node.start()
     client = network.connect(holder)
     client.create_stream("model", tolerated_failures=0)
     assert cluster.get_holders(client.put("model", bytes(40_000_000))) == [holder]
+    cluster.run_cli("drain", spare_node.name)
     status = cluster.wait_for_status(lambda status: status["shards"][0]["leader"])
     block_both_directions(network, [cluster.get_node(status["shards"][0]["leader"])], [target])
     client.update_stream("model", tolerated_failures=1, timeout=30)

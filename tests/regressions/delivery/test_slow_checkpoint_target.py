@@ -6,11 +6,11 @@ import time
 from disk_faults import build_slow_disk_library
 from harness import EXECUTABLE, spawn_process, wait_until
 
-VERSION_COUNT = 250  # 500 replicas, or 65% of 3 nodes with --max-copies=256.
+VERSION_COUNT = 250  # 500 replicas, or 65% of what puts may fill on 3 nodes with --max-copies=410.
 
 
 def test_slow_target_does_not_pace_puts(start_cluster, tmp_path):
-    cluster = start_cluster(3, ram="256MB", max_copies=256)
+    cluster = start_cluster(3, ram="256MB", max_copies=410)
     client = cluster.connect()
     client.create_stream("model", keep_last=VERSION_COUNT)
     payload = os.urandom(70_000)
