@@ -43,8 +43,8 @@ must gain half a service time, so those cases stay 0.1 to 0.25 s above the small
   member that was late with a fair share is exempt for 15 s; otherwise the two rules undo each other.
 - **A member that polls for an overdue name keeps it.** The earlier design moved the name and repeated its versions after 10 s. Now such a member delays a moving
   name by about its usual hold time, once in eight of those, and `status` names it.
-- **Events in the client stay there.** Taking them back needs a thread in the client. A batch grows only while the client finishes one within 5 ms, and has one event
-  with `ack_timeout` or `max_deliveries`.
+- **The client gives its buffer back by itself**, after 0.2 s without a poll. A request from the node would need a thread that always listens. A batch grows only
+  while the client finishes one within 5 ms, so little is fetched twice.
 
 ## What failed
 
@@ -54,4 +54,5 @@ must gain half a service time, so those cases stay 0.1 to 0.25 s above the small
 | The receive rate was only averaged | A link that fell to a tenth got six more objects, and `status` missed it: 5.0 s. Each new plan even lowered the forecast, since the elapsed time was subtracted from more bytes | An overdue transfer replaces the estimate: 1.0 s, and 0.81 s with the next row's change |
 | A sole member reported rarely | The first member to join seemed to receive slowly, and lost all its names in the second burst | Arrivals carry their age |
 | A thread pool's backlog was its held count times its service time | Two pools with 30 s per version and idle threads exchanged a name every 35 s, which stalled it each time | Only hold time above the member's minimum counts as waiting |
+| Each join compared every unsent name with the new members by rendezvous score | 2,000 joins with a backlog of 400,000 names did not finish in 280 s | Joins within 0.2 s share a scan, in which a name draws one member |
 | A node dropped a returned name's events until the shard's count of changes reached its own | A new leader counts from 0, so the name stalled or skipped versions. Random tunables with leader changes found it in 18 of 20 seeds | The node keeps the highest confirmed count |

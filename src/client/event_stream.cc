@@ -157,6 +157,27 @@ Result<std::optional<Event>> EventStream::Poll(CallContext& call) {
   return std::optional<Event>();
 }
 
+void EventStream::ReturnBufferedEvents() {
+  ApplyNacks();
+  const auto is_returnable = [](const BufferedEvent& buffered) {
+    return buffered.number > 0 && !buffered.load && buffered.attempt_count == 0;
+  };
+  // The reply to an outstanding poll could have later events of the same names.
+  if (!is_subscribed_ || poll_ || has_received_all_ || events_.empty() ||
+      !std::ranges::all_of(events_, is_returnable)) {
+    return;
+  }
+  session::ReturnEventsNotice notice{request_.subscription};
+  for (const BufferedEvent& buffered : events_) {
+    notice.first_versions.try_emplace(buffered.event.name, buffered.event.version);
+  }
+  for (const auto& [name, version] : notice.first_versions) {
+    positions_.SetPosition(name, std::min(positions_.GetPosition(name), version - 1));
+  }
+  events_.clear();
+  connection_->Send(notice);
+}
+
 Status EventStream::ReceiveEvents(CallContext& call) {
   ROSTRUM_RETURN_IF_ERROR(Subscribe(call));
   if (!poll_) {

@@ -33,6 +33,9 @@ class EventStream {
   Result<std::optional<Event>> Poll(CallContext& call);
 
   bool HasEnded() const { return has_received_all_ && events_.empty(); }
+  bool HasBufferedEvents() const { return !events_.empty(); }
+  // Gives a group member's buffered events back to the node, unless it is downloading one.
+  void ReturnBufferedEvents();
   // These resume the subscription after every event received, whether or not Poll has returned it.
   const session::SubscribeRequest& request() const { return request_; }
   const PositionTable& positions() const { return positions_; }

@@ -5,12 +5,16 @@
 #include "base/scope_exit.h"
 #include "client/client_impl.h"
 #include "client/event_stream.h"
+#include "client/idle_timer.h"
 #include "client/pattern_check.h"
 #include "client/subscription_positions.h"
 #include "protocol/names.h"
 
 namespace rostrum {
 namespace {
+
+// A group member that has not polled for this long gives its buffered events back.
+constexpr Duration kMaxBufferTime = std::chrono::milliseconds(200);
 
 Status ValidateSubscribeOptions(const SubscribeOptions& options) {
   if (options.group.empty()) {
@@ -51,6 +55,7 @@ class Subscription::Impl {
     if (client::IsExitingDuringCall()) {
       client::AbandonInherited(state_);
     } else {
+      state_->idle_timer.reset();
       WaitForAsyncAcks();
     }
   }
@@ -131,6 +136,7 @@ class Subscription::Impl {
   struct ProcessState {
     std::unique_ptr<client::EventStream> stream;  // The polling thread takes it for the call.
     const std::shared_ptr<client::NackList> nacks = std::make_shared<client::NackList>();
+    std::optional<client::IdleTimer> idle_timer;  // Only the polling thread uses it.
     bool is_polling = false;
     std::condition_variable poll_finished;
   };
@@ -173,6 +179,12 @@ class Subscription::Impl {
 
     if (!stream) stream = CreateStream();
     Result<std::optional<Event>> result = stream->Poll(call);
+    if (!options_.group.empty() && stream->HasBufferedEvents()) {
+      if (!state_->idle_timer) {
+        state_->idle_timer.emplace(kMaxBufferTime, [this] { ReturnBufferedEvents(); });
+      }
+      state_->idle_timer->Restart();
+    }
 
     lock.lock();
     if (result.ok() && *result) {
@@ -193,6 +205,20 @@ class Subscription::Impl {
     if (stream->HasEnded()) has_ended_ = true;
     if (!is_closed_) state_->stream = std::move(stream);
     return result;
+  }
+
+  void ReturnBufferedEvents() {
+    std::unique_ptr<client::EventStream> stream;  // Destroyed after the lock is released.
+    std::unique_lock lock(mutex_);
+    if (state_->is_polling || !state_->stream) return;
+    state_->is_polling = true;
+    stream = std::move(state_->stream);
+    lock.unlock();
+    stream->ReturnBufferedEvents();
+    lock.lock();
+    if (!is_closed_) state_->stream = std::move(stream);
+    state_->is_polling = false;
+    state_->poll_finished.notify_one();
   }
 
   void DetachFromParent() {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -195,6 +196,14 @@ struct NackRequest {
   Version version = 0;
   uint32_t delivery_count = 0;  // Distinguishes the delivery from a later one.
   Duration timeout{};
+};
+
+// The client has discarded buffered events that no poll has returned, so that they can move.
+struct ReturnEventsNotice {
+  static constexpr MessageType kType{Plane::kSession, "session.ReturnEvents"};
+
+  SubscriptionId subscription{};
+  std::map<std::string, Version> first_versions;
 };
 
 struct DescribeGroupRequest {

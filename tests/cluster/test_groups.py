@@ -92,6 +92,20 @@ def test_idle_member_takes_the_queued_tasks_of_a_hung_one(cluster, client, start
     assert list_backlog(client) == [("task/hung", range(1, 2))]
 
 
+def test_idle_member_takes_the_events_that_a_stopped_one_has_buffered(client):
+    for index in range(2000):
+        client.put_async(f"task/{index}", b"")
+    client.flush()
+    with subscribe(client) as stopped, subscribe(client) as idle:
+        events = [stopped.poll(60) for _ in range(300)]  # Its batches grow to 256 events.
+        for _ in range(1700):
+            events.append(idle.poll(60))
+            events[-1].ack_async()
+        assert stopped.poll(0.1) is None
+    assert len({event.name for event in events}) == 2000
+    assert {event.delivery_count for event in events} == {1}
+
+
 def test_max_in_flight_counts_over_all_shards(cluster, client):
     for index in range(12):
         client.put(f"task/{index}", b"")

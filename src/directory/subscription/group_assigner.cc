@@ -126,7 +126,8 @@ void GroupAssigner::RemoveExpiredEntries() {
 }
 
 bool GroupAssigner::IsAvailable(const MemberModel& member) const {
-  return view_.IsResponsive(member.description().node) && !IsEvicting(member.id());
+  const NodeId node = member.description().node;
+  return view_.IsResponsive(node) && !view_.IsDegraded(node) && !IsEvicting(member.id());
 }
 
 bool GroupAssigner::IsInDomainOf(const MemberModel& member, NodeId producer) const {
@@ -156,8 +157,9 @@ void GroupAssigner::RefreshSummary() {
               .expiry = now + tunables_.GetReportInterval(members_.size())};
   for (MemberModel& member : members_ | std::views::values) {
     member.UpdateWeight(summary_.median, typical_size_, now);
-    summary_.mean_load += member.GetRelativeLoad() / static_cast<double>(members_.size());
+    if (view_.IsDegraded(member.description().node)) member.MinimizeWeight();
     if (!IsAvailable(member)) continue;
+    summary_.mean_load += member.GetRelativeLoad() / static_cast<double>(members_.size());
     const MemberForecast forecast = member.Forecast(summary_.median, now);
     summary_.byte_rate += 1 / forecast.speeds.seconds_per_byte;
     if (summary_.median.service_seconds > 0) {

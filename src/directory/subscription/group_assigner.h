@@ -75,6 +75,7 @@ class GroupAssigner {
   void EraseMember(SubscriptionId id);
   // `arrival_age` has a value if the object has reached the planned member.
   PlanMap::iterator RemovePlan(PlanMap::iterator plan, std::optional<Duration> arrival_age);
+  // An unavailable member gets a name only if no other matches it.
   bool IsAvailable(const MemberModel& member) const;
   bool IsInDomainOf(const MemberModel& member, NodeId producer) const;
   void RefreshSummary();

@@ -20,6 +20,7 @@ constexpr size_t kMaxNamesPerStep = 1024;
 constexpr size_t kMaxInspectedNameCount = 16;
 // A fully acknowledged name stops counting as load after one or two of these.
 constexpr Duration kIdleTimeout = 60s;
+constexpr Duration kRehashDelay = 200ms;
 // A put that commits later goes to its name's owner.
 constexpr Duration kPlanLifetime = 5min;
 
@@ -55,39 +56,32 @@ void GroupDispatcher::AddMember(Subscriber& subscriber) {
     existing_names_.AddPattern(pattern);
     ScheduleAssignment();
   }
-  if (assignments_.empty() || subscriber.spec().has_started_at_latest) return;
-  new_members_.push_back(subscriber.spec().id);
+  if (assignments_.size() <= kMaxNamesPerStep || subscriber.spec().has_started_at_latest) return;
+  new_members_.insert(subscriber.spec().id);
   if (rehasher_.GetTaskCount() == 0) rehasher_.Spawn(RehashUnsentNames());
 }
 
-// The assigner moves only the names that a node has, which may be a small part of a backlog.
+// The assigner moves only the names that a node has, which may be a small part of a backlog. Each
+// other name draws one member, in constant time, and moves if that one is new.
 Task<> GroupDispatcher::RehashUnsentNames() {
-  std::vector<SubscriptionId> members;
+  boost::container::flat_set<SubscriptionId> members;
   const std::function<bool(Entry&)> rehash_entry = [&](Entry& entry) {
     auto& [name, assignment] = entry;
-    Member* winner = assignment.owner;
-    if (winner == nullptr || winner != assignment.target || !assignment.is_unacknowledged ||
-        !assignment.handovers.empty() || winner->subscriber.HasClaim(name) ||
-        winner->subscriber.GetPosition(name) > 0) {
+    const SubscriptionId id = members_.nth(loop_.GenerateRandom() % members_.size())->first;
+    const Member* owner = assignment.owner;
+    if (!members.contains(id) || owner == nullptr || owner != assignment.target ||
+        !assignment.is_unacknowledged || !assignment.handovers.empty() ||
+        owner->subscriber.HasClaim(name) || owner->subscriber.GetPosition(name) > 0) {
       return true;
     }
-    const uint64_t name_hash = HashText(name);
-    for (const SubscriptionId id : members) {
-      const auto member = members_.find(id);
-      if (member != members_.end() &&
-          ComputeRendezvousScore(name_hash, member->second->subscriber) >
-              ComputeRendezvousScore(name_hash, winner->subscriber) &&
-          FindEligibleMember(id, name) != nullptr) {
-        winner = member->second.get();
-      }
-    }
-    if (winner != assignment.owner) AssignName(entry, winner);
+    if (Member* member = FindEligibleMember(id, name)) AssignName(entry, member);
     return true;
   };
   while (!new_members_.empty()) {
-    co_await Sleep(loop_, loop_.GetTimeUntil(claim_deadline_));
+    // Members that join together share one scan.
+    co_await Sleep(loop_, std::max(loop_.GetTimeUntil(claim_deadline_), kRehashDelay));
     members = std::exchange(new_members_, {});
-    co_await ScanEntries(rehash_entry, 1 + members.size() / 8);
+    co_await ScanEntries(rehash_entry);
   }
 }
 
@@ -192,17 +186,15 @@ GroupDispatcher::Entry& GroupDispatcher::AddEntry(std::string_view name, ByteRat
   return *entry;
 }
 
-Task<> GroupDispatcher::ScanEntries(const std::function<bool(Entry&)>& visit,
-                                    size_t cost_per_entry) {
+Task<> GroupDispatcher::ScanEntries(const std::function<bool(Entry&)>& visit) {
   auto entry = assignments_.begin();
-  for (size_t cost = cost_per_entry; entry != assignments_.end(); cost += cost_per_entry) {
+  for (size_t count = 1; entry != assignments_.end(); ++count) {
     DetachFormerMembers(*entry);
     entry = visit(*entry) ? std::next(entry) : assignments_.erase(entry);
-    if (cost < kMaxNamesPerStep || entry == assignments_.end()) continue;
+    if (count % kMaxNamesPerStep != 0 || entry == assignments_.end()) continue;
     const std::string next_name = entry->first;
     co_await Sleep(loop_, Duration::zero());
     entry = assignments_.lower_bound(next_name);
-    cost = 0;
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 #include <boost/intrusive/list.hpp>
 #include <deque>
 #include <functional>
@@ -143,7 +144,7 @@ class GroupDispatcher {
   Entry* FindEntry(std::string_view name);
   Entry& AddEntry(std::string_view name, ByteRate rate);
   // Yields between its steps. `visit` returns false to erase the entry.
-  Task<> ScanEntries(const std::function<bool(Entry&)>& visit, size_t cost_per_entry = 1);
+  Task<> ScanEntries(const std::function<bool(Entry&)>& visit);
   void DetachFormerMembers(Entry& entry);
   Task<> ReleaseFormerMembers();
   Task<> RehashUnsentNames();
@@ -194,7 +195,8 @@ class GroupDispatcher {
   TimePoint claim_deadline_;
   boost::container::flat_map<SubscriptionId, std::unique_ptr<Member>> members_;
   std::deque<std::unique_ptr<Member>> former_members_;  // Entries may still refer to them.
-  std::vector<SubscriptionId> new_members_;             // RehashUnsentNames has yet to cover them.
+  boost::container::flat_set<SubscriptionId>
+      new_members_;  // RehashUnsentNames has yet to cover them.
   PatternIndex patterns_;
   mutable std::map<SubscriptionId, PatternIndex::Matches>
       covering_members_;                // Caches CoversAnyPattern.

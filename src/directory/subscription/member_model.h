@@ -69,6 +69,7 @@ class MemberModel {
   // another chance.
   void ForgetOutdatedSpeeds(uint64_t min_group_completion_count, TimePoint now);
   void UpdateWeight(const MemberSpeeds& median, double typical_size, TimePoint now);
+  void MinimizeWeight() { weight_ = 1; }
 
   void AddPlan(uint64_t size, TimePoint now);
   void RemovePlan(uint64_t size, std::optional<Duration> arrival_age, TimePoint now);

@@ -41,6 +41,7 @@ SubscriptionHandlers::SubscriptionHandlers(SessionContext& context)
   handlers_.Register(this, &SubscriptionHandlers::Poll);
   handlers_.Register(this, &SubscriptionHandlers::AckBatch);
   handlers_.Register(this, &SubscriptionHandlers::Nack);
+  handlers_.Register(this, &SubscriptionHandlers::ReturnEvents);
   handlers_.Register(this, &SubscriptionHandlers::IsAcknowledged);
   handlers_.Register(this, &SubscriptionHandlers::Unsubscribe);
 }
@@ -115,6 +116,11 @@ Task<Result<session::AckBatchRequest::Reply>> SubscriptionHandlers::AckBatch(
 Result<session::NackReply> SubscriptionHandlers::Nack(const session::NackRequest& request) {
   const Result<SubscriptionFeed*> feed = FindFeed(request.subscription);
   return feed.ok() ? (*feed)->Nack(request) : session::NackReply{};
+}
+
+void SubscriptionHandlers::ReturnEvents(const session::ReturnEventsNotice& notice) {
+  const Result<SubscriptionFeed*> feed = FindFeed(notice.subscription);
+  if (feed.ok()) (*feed)->TakeBackEvents(notice.first_versions);
 }
 
 Task<Result<bool>> SubscriptionHandlers::IsAcknowledged(session::IsAcknowledgedRequest request) {

@@ -31,6 +31,7 @@ class SubscriptionHandlers {
   Result<EmptyReply> AddPositions(const session::AddPositionsRequest& request);
   Result<session::SubscriptionPositions> ReadStartPositions(
       const session::ReadStartPositionsRequest& request);
+  void ReturnEvents(const session::ReturnEventsNotice& notice);
   void Unsubscribe(const session::UnsubscribeNotice& notice);
   Result<SubscriptionFeed*> FindFeed(SubscriptionId id) const;
 

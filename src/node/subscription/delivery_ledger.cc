@@ -88,7 +88,6 @@ std::vector<FailedDelivery> DeliveryLedger::TakeBackDeliveries(const std::string
       failures.push_back({name, held_version, delivery->second.delivery_count, is_failed});
     }
   }
-  meter_.DiscardPendingTime(loop_.GetTime());
   return failures;
 }
 

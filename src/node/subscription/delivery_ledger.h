@@ -37,7 +37,7 @@ class DeliveryLedger {
   // Adds an event that the client received through another registration, unless it is known.
   void RestoreDelivery(const ShardEvent& event);
   void RecordAcknowledgements(const std::vector<AckNotice>& notices);
-  // Removes the name's events from `version`, which has failed.
+  // Removes the name's events from `version`. Returns them as if that one had failed.
   std::vector<FailedDelivery> TakeBackDeliveries(const std::string& name, Version version);
   // The name has gone to another member.
   void ForgetName(const std::string& name);

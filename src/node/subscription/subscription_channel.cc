@@ -279,6 +279,7 @@ void SubscriptionChannel::ReturnName(const std::string& name, std::optional<Subs
   NameChange change{NameChangeKind::kReturn, name, member};
   if (failed_version) {
     change.failures = context_.ledger.TakeBackDeliveries(name, *failed_version);
+    context_.ledger.DiscardBusyTime();
     state.delivered_position = std::min(state.delivered_position, *failed_version - 1);
   }
   DiscardEvents(name, state);
@@ -286,6 +287,14 @@ void SubscriptionChannel::ReturnName(const std::string& name, std::optional<Subs
   AddChange(std::move(change));
   state.return_number = change_count_;
   state.is_leaving = true;
+}
+
+void SubscriptionChannel::TakeBackEvents(const std::string& name, Version version) {
+  const auto entry = names_.find(name);
+  if (entry == names_.end()) return;
+  context_.ledger.TakeBackDeliveries(name, version);
+  entry->second.delivered_position = std::min(entry->second.delivered_position, version - 1);
+  ReturnName(name, context_.spec.id, std::nullopt);
 }
 
 void SubscriptionChannel::KeepName(const std::string& name) {

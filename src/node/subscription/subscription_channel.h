@@ -53,6 +53,8 @@ class SubscriptionChannel {
   void ReturnName(const std::string& name, std::optional<SubscriptionId> member,
                   std::optional<Version> failed_version);
   void KeepName(const std::string& name);
+  // Fetches the name's events from `version` again, since the client has discarded them unseen.
+  void TakeBackEvents(const std::string& name, Version version);
   // Appends up to `max_count` of the member's names. Successive calls continue with others.
   void ListNameOffers(size_t max_count, std::vector<NameOffer>& offers);
   // Returns no value unless the shard was lost and has not registered the subscription since.

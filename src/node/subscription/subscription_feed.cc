@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kMaxPatternCount = 4096;
 constexpr size_t kMaxEventsPerPoll = 256;
 constexpr uint64_t kMaxBytesPerPoll = kMiB;
-// An event that has reached the client cannot move to another member, so a group member's batch
+// An event in the client can move to another member only after a delay, so a group member's batch
 // grows only while its client consumes the batch within this time.
 constexpr Duration kMaxBatchConsumptionTime = std::chrono::milliseconds(5);
 // A client waits for 2 s beyond its poll's timeout.
@@ -412,6 +412,15 @@ session::NackReply SubscriptionFeed::Nack(const session::NackRequest& request) {
   channel->second.ReturnName(request.name, std::nullopt, request.version);
   OnChannelUpdate();
   return {spec_.attempt, ledger_.delivery_count()};
+}
+
+void SubscriptionFeed::TakeBackEvents(const std::map<std::string, Version>& first_versions) {
+  for (const auto& [name, version] : first_versions) {
+    const auto channel = channels_.find(context_.view.map().GetShard(name));
+    if (channel != channels_.end()) channel->second.TakeBackEvents(name, version);
+  }
+  batch_limit_ = 1;
+  OnChannelUpdate();
 }
 
 void SubscriptionFeed::Close(std::optional<uint64_t> returned_event_count) {

@@ -40,6 +40,8 @@ class SubscriptionFeed {
   // no event is queued, fails with the error of a shard that refuses the subscription or is lost.
   Task<Result<PollResult>> Poll(TimePoint deadline);
   session::NackReply Nack(const session::NackRequest& request);
+  // See session::ReturnEventsNotice.
+  void TakeBackEvents(const std::map<std::string, Version>& first_versions);
   // Leaves the group. Pending and later calls fail with kCancelled. For `returned_event_count`, see
   // session::UnsubscribeNotice.
   void Close(std::optional<uint64_t> returned_event_count = std::nullopt);

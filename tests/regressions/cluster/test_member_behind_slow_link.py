@@ -3,12 +3,9 @@
 import concurrent.futures
 import threading
 
-import pytest
-
 from network_faults import set_link_rate
 
 
-@pytest.mark.xfail(reason="names are assigned without regard to the members' links", strict=False)
 def test_group_drains(create_cluster, shape_network):
     cluster = create_cluster(4, shards=1, ram="400MB")
     network = shape_network(cluster)
