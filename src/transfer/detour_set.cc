@@ -1,0 +1,219 @@
+#include "transfer/detour_set.h"
+
+#include <algorithm>
+
+namespace rostrum {
+namespace {
+
+constexpr uint32_t kTrialChunkCount = 2;
+constexpr double kMinTotalRateGain = 1.2;
+
+}  // namespace
+
+// A short fetch ends before a probation does.
+DetourSet::~DetourSet() {
+  for (Detour& detour : detours_) {
+    const std::optional<double> speedup = GetSpeedup(detour);
+    if (detour.stage == Stage::kDropped || !speedup) continue;
+    if (*speedup < GetRequiredSpeedup(detour)) {
+      DropDetour(detour);
+    } else if (detour.path.completed_chunk_count() > 0) {
+      RememberDetour(detour);
+    }
+  }
+}
+
+void DetourSet::AddRememberedDetours(const ReadTarget& direct_target) {
+  for (const NodeId relay : services_.routes.GetHistory(direct_target.route.source).relays) {
+    if (detours_.size() >= services_.tunables.max_detour_count) return;
+    ReadTarget target = direct_target;
+    target.route.relay = relay;
+    detours_.emplace_back(*this, std::move(target)).stage = Stage::kProven;
+    used_relays_.push_back(relay);
+  }
+}
+
+void DetourSet::TryDetours(Duration remaining_time) {
+  const bool is_trial_running = std::ranges::any_of(
+      detours_, [](const Detour& detour) { return detour.stage != Stage::kProven; });
+  const uint64_t max_count = services_.tunables.max_detour_count;
+  if (IsSearching() || is_trial_running || detours_.size() >= max_count) return;
+  std::vector<ReadTarget> targets;
+  bool is_silent = detours_.empty();
+  for (const FetchPath& path : direct_paths_) {
+    if (!path.IsLimitedBySource()) targets.push_back(path.target());
+    is_silent &= !path.HasAnswered() && path.busy_time() >= services_.silence_timeout / 2;
+  }
+  if (targets.empty()) return;
+  std::swap(targets.front(), targets[services_.loop.GenerateRandom() % targets.size()]);
+
+  if (is_silent && !std::exchange(has_searched_for_bypass_, true))
+    return search_.Spawn(StartTrials(std::move(targets), {}));
+  targets.resize(1);
+  const NodeId source = targets.front().route.source;
+  const FetchPath& direct_path = *FindDirectPath(source);
+  if (!direct_path.HasAnswered() && detours_.empty()) return;
+  RouteTable::Trial trial{
+      .source = source,
+      .connection_bytes_per_second = GetDirectRate(source),
+      .connection_count = direct_path.ChooseConnectionCount(),
+      .remaining_time = remaining_time,
+      .has_detour = !detours_.empty(),
+      .byte_count = uint64_t{kTrialChunkCount} * targets.front().copy->GetDescriptor().chunk_size};
+  const std::optional<TrialReason> reason = services_.routes.FindTrialReason(trial);
+  if (!reason) return;
+  trial.reason = *reason;
+  search_.Spawn(StartTrials(std::move(targets), trial));
+}
+
+bool DetourSet::BypassCutPaths(const std::vector<ReadTarget>& targets) {
+  // A dropped detour is better than none.
+  for (Detour& detour : detours_) {
+    if (detour.stage != Stage::kDropped) continue;
+    detour.stage = Stage::kProven;
+    detour.path.LimitChunkCount(std::nullopt);
+  }
+  if (!detours_.empty() || IsSearching()) return true;
+  if (targets.empty() || std::exchange(has_searched_for_bypass_, true)) return false;
+  search_.Spawn(StartTrials(targets, {}));
+  return IsSearching();
+}
+
+void DetourSet::ReviewDetours() {
+  for (Detour& detour : detours_) ReviewDetour(detour);
+  detours_.remove_if([](const Detour& detour) {
+    return detour.stage == Stage::kDropped && (!detour.path.IsBusy() || !detour.path.HasAnswered());
+  });
+}
+
+void DetourSet::RemoveSource(NodeId source) {
+  detours_.remove_if(
+      [source](const Detour& detour) { return detour.path.route().source == source; });
+}
+
+void DetourSet::AppendPaths(std::vector<FetchPath*>& paths) {
+  for (Detour& detour : detours_) paths.push_back(&detour.path);
+}
+
+const FetchPath* DetourSet::FindDirectPath(NodeId source) const {
+  const auto path = std::ranges::find_if(
+      direct_paths_, [source](const FetchPath& direct) { return direct.route().source == source; });
+  return path == direct_paths_.end() ? nullptr : &*path;
+}
+
+double DetourSet::GetDirectRate(NodeId source) const {
+  const FetchPath* path = FindDirectPath(source);
+  return path == nullptr ? 0 : path->GetConnectionRate().value_or(0);
+}
+
+// A detour that has won stays while it shares the link with other transfers and detours, unless the
+// direct path has become faster.
+double DetourSet::GetRequiredSpeedup(const Detour& detour) const {
+  const double speedup = services_.tunables.min_detour_speedup;
+  const NodeId source = detour.path.route().source;
+  if (detour.stage == Stage::kTrial) return speedup;
+  const bool is_still_slow = detour.stage == Stage::kProven &&
+                             services_.routes.IsKnownSlowPath(source, GetDirectRate(source));
+  return 1 + (speedup - 1) / (is_still_slow ? 8 : 2);
+}
+
+double DetourSet::GetTotalRate() const {
+  double rate = 0;
+  for (const FetchPath& path : direct_paths_) rate += path.GetRate();
+  for (const Detour& detour : detours_)
+    rate += detour.stage == Stage::kDropped ? 0 : detour.path.GetRate();
+  return rate;
+}
+
+std::optional<double> DetourSet::GetSpeedup(const Detour& detour) const {
+  const FetchPath* direct_path = FindDirectPath(detour.path.route().source);
+  const std::optional<double> direct_rate = direct_path ? direct_path->GetConnectionRate() : 0;
+  const std::optional<double> rate = detour.path.GetConnectionRate();
+  if (!rate || !direct_rate) return std::nullopt;
+  return *rate / std::max(*direct_rate, 1.0);
+}
+
+Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial trial) {
+  const std::shared_ptr<void> registration =
+      trial.reason == TrialReason::kSilence ? nullptr : services_.routes.RegisterTrial();
+  std::vector<NodeId> excluded_nodes = used_relays_;
+  for (const ReadTarget& target : targets) excluded_nodes.push_back(target.route.source);
+  auto search =
+      services_.routes.ChooseRelays(trial, services_.tunables.max_detour_count - detours_.size(),
+                                    std::move(excluded_nodes), services_.silence_timeout / 2);
+  const std::vector<NodeId> relays = co_await search;
+  const double previous_rate = GetTotalRate();
+  // Any of several silent sources may be the one that is alive.
+  for (size_t i = 0; !relays.empty() && i < std::max(relays.size(), targets.size()); ++i) {
+    ReadTarget target = targets[i % targets.size()];
+    target.route.relay = relays[i % relays.size()];
+    used_relays_.push_back(relays[i % relays.size()]);
+    Detour& detour = detours_.emplace_back(*this, std::move(target));
+    detour.reason = trial.reason;
+    detour.trial_registration = registration;
+    detour.previous_bytes_per_second = previous_rate;
+    detour.path.LimitChunkCount(kTrialChunkCount);
+  }
+  listener_.MakeWakeCallback()();
+}
+
+void DetourSet::ReviewDetour(Detour& detour) {
+  FetchPath& path = detour.path;
+  if (detour.stage == Stage::kDropped) return;
+  if (detour.stage == Stage::kProven) detour.trial_registration.reset();
+  if (!path.error().ok()) return DropDetour(detour);
+  const TransferTunables& tunables = services_.tunables;
+  const std::optional<double> speedup = GetSpeedup(detour);
+  const FetchPath* direct_path = FindDirectPath(path.route().source);
+  if (direct_path == nullptr || !direct_path->HasAnswered()) {
+    // There is nothing to compare with, so only its failure ends the detour.
+    if (detour.stage == Stage::kProven || path.completed_chunk_count() == 0) return;
+    path.LimitChunkCount(std::nullopt);
+    detour.stage = Stage::kProven;
+    return RememberDetour(detour);
+  }
+  if (!speedup) return;
+  if (detour.stage == Stage::kTrial) {
+    // The handshakes and slow start dominate the time of a quick first chunk.
+    const bool is_measured =
+        path.completed_chunk_count() == kTrialChunkCount ||
+        (path.completed_chunk_count() > 0 && path.busy_time() >= 2 * tunables.observation_time);
+
+    if (!is_measured) return;
+    if (*speedup < GetRequiredSpeedup(detour)) return DropDetour(detour);
+    path.LimitChunkCount(std::nullopt);
+    detour.stage = Stage::kProbation;
+    detour.trial_registration.reset();
+    detour.probation_end_time = path.busy_time() + tunables.observation_time;
+    return;
+  }
+  if (path.busy_time() < std::max(detour.probation_end_time, tunables.observation_time)) return;
+  if (*speedup < GetRequiredSpeedup(detour)) return DropDetour(detour);
+  if (detour.stage == Stage::kProven) return;
+  if (GetTotalRate() < kMinTotalRateGain * detour.previous_bytes_per_second)
+    return DropDetour(detour);
+  detour.stage = Stage::kProven;
+  RememberDetour(detour);
+}
+
+void DetourSet::DropDetour(Detour& detour) {
+  const Route& route = detour.path.route();
+  if (detour.stage != Stage::kProven)
+    services_.routes.RecordFailedTrial(route.source, detour.reason, detour.path.requested_bytes());
+  detour.trial_registration.reset();
+  services_.routes.ForgetDetour(route, GetDirectRate(route.source));
+  detour.stage = Stage::kDropped;
+  detour.path.LimitChunkCount(0);
+}
+
+void DetourSet::RememberDetour(const Detour& detour) {
+  const Route& route = detour.path.route();
+  services_.routes.RecordWinningDetour(
+      route.relay.value_or(NodeId{}),
+      {.source = route.source,
+       .direct_bytes_per_second = static_cast<uint64_t>(GetDirectRate(route.source)),
+       .detour_bytes_per_second =
+           static_cast<uint64_t>(detour.path.GetConnectionRate().value_or(0))});
+}
+
+}  // namespace rostrum
