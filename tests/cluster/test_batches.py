@@ -1,5 +1,6 @@
 """get_many, list_versions and retire_all."""
 
+import gc
 import os
 import random
 import signal
@@ -76,12 +77,15 @@ def test_errors_take_the_position_of_their_key(shared_cluster, stream):
 def test_signal_interrupts_a_large_batch(shared_cluster, stream):
     client = shared_cluster.connect()
     payloads = put_samples(client, stream, [100] * 3000, attrs={"a": 1})
+    keys = list(payloads) * 5
+    gc.collect()  # Python discards a KeyboardInterrupt in a finalizer of earlier tests' garbage.
     for delay in [0.001, 0.005, 0.02, 0.06]:
         interrupt = threading.Timer(delay, os.kill, [os.getpid(), signal.SIGINT])
         with pytest.raises(KeyboardInterrupt):
             interrupt.start()
-            while True:
-                client.get_many(list(payloads) * 5, return_errors=True)
+            while interrupt.is_alive():
+                client.get_many(keys, return_errors=True)
+            client.get_many(keys, return_errors=True)
     check_samples(client, payloads)
 
 
