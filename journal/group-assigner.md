@@ -14,24 +14,39 @@ seconds from a burst's start until a version's processing starts, over bursts 6 
 
 | Case | Limit | Shards: 1 kB, 30 MB | Assigner: 1 kB, 30 MB | Versions that changed member | Bytes per byte put, 30 MB |
 | --- | --- | --- | --- | --- | --- |
-| No fault | 0.56 | 0.60, 0.63 | 0.59, 0.62 | 0, 0 | 1.00 |
-| With noise | | 1.28, 1.14 | 0.88, 1.04 | 11%, 4.5% | 1.04 |
-| A member leaves | 0.84 | 7.4, 7.4, growing | 0.92, 1.01 | 5%, 5% | 1.00 |
-| With noise | | 7.9, 7.7, growing | 0.91, 1.15 | 12%, 7% | 1.06 |
-| A member needs 0.40 s | 0.84 | 11.7, 11.7, growing | 0.87, 1.02 | 2%, 2% | 1.00 |
-| With noise | | 15.0, 12.7, growing | 0.86, 1.11 | 11%, 6% | 1.05 |
+| No fault | 0.56 | 0.60, 0.63 | 0.60, 0.63 | 0, 0 | 1.00 |
+| With noise | | 1.28, 1.14 | 0.89, 1.03 | 12%, 6.5% | 1.03 |
+| A member leaves | 0.84 | 7.4, 7.4, growing | 0.95, 1.00 | 5%, 8% | 1.00 |
+| With noise | | 7.9, 7.7, growing | 0.92, 1.45 | 10%, 10% | 1.04 |
+| A member needs 0.40 s | 0.84 | 11.7, 11.7, growing | 0.88, 0.91 | 2%, 3.5% | 1.00 |
+| With noise | | 15.0, 12.7, growing | 0.86, 1.21 | 10%, 7% | 1.03 |
 
 | Other cases | Limit | Shards | Assigner |
 | --- | --- | --- | --- |
-| 24 names on links from 0.5 to 1.5 times the mean, 80% load, after five bursts | 0.80 | 58.6, growing | 0.92 |
+| 24 names on links from 0.5 to 1.5 times the mean, 80% load, after five bursts | 0.80 | 58.6, growing | 0.94 |
 | One of six links at a tenth for 5 s; from 2 s after it recovers | 0.60 | 42.6 | 0.81 |
 | First burst, 600 puts of 300 MB on 200 members | 0.90 | 2.21 | 0.92 |
-| A member leaves, and all poll for a thread pool | 0.84 | 13.0, growing | 1.44 |
+| A member leaves, and all poll for a thread pool | 0.84 | 13.0, growing | 2.25, level |
 | 80 tasks of 0.1 s on 4 members, one ten times slower; start of the last | 2.5 | 19.0 | 2.50 |
 
 A model that only planned, at each put, was slower under noise than no move at all (1.45 against 1.18 s). Here noise makes the assigner faster than fixed names,
 because most of its moves are made late, when a member is idle, and need no prediction. The 30 MB columns show the price of binding early: a second transfer
-must gain half a service time, so those cases stay 0.1 to 0.25 s above the small objects'.
+must gain half a service time and twice its own time, so those cases stay up to 0.5 s above the small objects'.
+
+## Real processes
+
+`bench campaign` with the same shapes, on a machine with a load average of 70 to 110 on 32 cores. Figures are the last hand-off of each burst, in seconds.
+
+| Case | Limit | Measured |
+| --- | --- | --- |
+| 100 kB, no fault; one run | 0.56 | 0.57 to 0.63 from the fourth burst |
+| A member is killed; one run | 0.84 | 0.86 to 1.01 |
+| A member is 43% slower; one run. `status` names it after 9.8 s | 0.84 | 0.82 to 0.99 |
+| 2.5 MB on uneven links, bursts 6 to 14, without detours; two runs | 0.89 | 0.93 to 1.47 at 1.05 times the bytes; 1.5 to 2.7 at 1.21 |
+| The same with detours, the default; two runs | 0.89 | 1.3 to 3.4 and 1.3 to 3.6, at 1.2 times the bytes |
+
+The uneven links miss 1.5 times the limit, although they do not grow. Every run with 1.2 times the bytes was slow, on even links too: at 80% load that
+excess fills the consumers' links. Detours cause some of it (even links: 0.80 to 0.99 s without them in one run, 1.4 to 2.3 s with). The rest was not traced.
 
 ## Decisions
 
@@ -54,5 +69,6 @@ must gain half a service time, so those cases stay 0.1 to 0.25 s above the small
 | The receive rate was only averaged | A link that fell to a tenth got six more objects, and `status` missed it: 5.0 s. Each new plan even lowered the forecast, since the elapsed time was subtracted from more bytes | An overdue transfer replaces the estimate: 1.0 s, and 0.81 s with the next row's change |
 | A sole member reported rarely | The first member to join seemed to receive slowly, and lost all its names in the second burst | Arrivals carry their age |
 | A thread pool's backlog was its held count times its service time | Two pools with 30 s per version and idle threads exchanged a name every 35 s, which stalled it each time | Only hold time above the member's minimum counts as waiting |
+| Each arrival was a sample of the receive rate | The simulated links serve one object at a time, but real ones share, so the first of four arrivals looked four times too slow. Weights swung, and objects that had nearly arrived were moved: 2.5 to 5 s on uneven links, at up to 1.43 times the bytes | A sample covers all concurrent transfers; a missing object moves only to an idle member, for six times its transfer time; loads are not evened during a burst |
 | Each join compared every unsent name with the new members by rendezvous score | 2,000 joins with a backlog of 400,000 names did not finish in 280 s | Joins within 0.2 s share a scan, in which a name draws one member |
 | A node dropped a returned name's events until the shard's count of changes reached its own | A new leader counts from 0, so the name stalled or skipped versions. Random tunables with leader changes found it in 18 of 20 seeds | The node keeps the highest confirmed count |

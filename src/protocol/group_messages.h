@@ -63,11 +63,18 @@ struct ObjectArrival {
   Duration age{};
 };
 
+// What an assigner has measured for a member, which passes it on to the next assigner.
+struct ReceiveHistory {
+  ByteRate rate = 0;
+  uint64_t typical_size = 0;  // Of the group's planned versions.
+};
+
 struct MemberDescription {
   std::vector<std::string> patterns;
   NodeId node{};
   std::string host;
   uint32_t process_id = 0;
+  ReceiveHistory history;
 };
 
 struct MemberAdvice {
@@ -77,6 +84,7 @@ struct MemberAdvice {
   bool is_evicted = false;
   uint64_t member_count = 0;
   Duration median_service_time{};
+  ReceiveHistory history;
 };
 
 // Fails with kNotFound if the assigner does not know the attempt and `description` has no value.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cmath>
 #include <optional>
 
@@ -20,19 +19,18 @@ class CompletionMeter {
     busy_start_time_ = is_busy ? std::optional(now) : std::nullopt;
   }
 
-  // Attributes the pending busy time to `amount`.
-  void RecordCompletion(double amount, TimePoint now) {
+  void RecordSample(double amount, Duration busy_time, TimePoint now) {
     const double decay = std::exp(-ToSeconds(now - sample_time_) / ToSeconds(averaging_time_));
     amount_ = amount_ * decay + amount;
-    seconds_ = seconds_ * decay + ToSeconds(GetPendingTime(now));
+    seconds_ = seconds_ * decay + ToSeconds(busy_time);
     sample_time_ = now;
+  }
+  // Attributes the pending busy time to `amount`.
+  void RecordCompletion(double amount, TimePoint now) {
+    RecordSample(amount, GetPendingTime(now), now);
     DiscardPendingTime(now);
   }
 
-  // Corrects the last completion, which has happened `delay` before it was recorded.
-  void RemoveBusyTime(Duration delay) {
-    seconds_ = std::max(seconds_ - ToSeconds(delay), seconds_ / 64);
-  }
   void ForgetSamples() { amount_ = seconds_ = 0; }
   void DiscardPendingTime(TimePoint now) {
     pending_time_ = {};

@@ -55,6 +55,9 @@ Result<MemberAdvice> GroupAssigner::AcceptReport(ReportMemberRequest report) {
                   .try_emplace(report.member, report.member, report.attempt,
                                std::move(*report.description), tunables_)
                   .first->second;
+    const ReceiveHistory& history = member->description().history;
+    if (history.rate > 0) member->RestoreReceiveRate(history.rate, loop_.GetTime());
+    if (typical_size_ == 0) typical_size_ = static_cast<double>(history.typical_size);
   }
   if (IsEvicting(report.member)) {
     EraseMember(report.member);
@@ -74,7 +77,8 @@ Result<MemberAdvice> GroupAssigner::AcceptReport(ReportMemberRequest report) {
 
   MemberAdvice advice{.weight = member->weight(),
                       .member_count = members_.size(),
-                      .median_service_time = FromSeconds(summary_.median.service_seconds)};
+                      .median_service_time = FromSeconds(summary_.median.service_seconds),
+                      .history = {member->GetReceiveRate(), static_cast<uint64_t>(typical_size_)}};
   MoveBacklog(*member, report.backlog_offers, advice.moves);
   if (advice.moves.empty()) MoveNames(*member, report.name_offers, advice.moves);
   advice.requests_name_offers = IsMoreEven(member->GetRelativeLoad(), summary_.min_load, 0);
@@ -158,6 +162,7 @@ void GroupAssigner::RefreshSummary() {
   for (MemberModel& member : members_ | std::views::values) {
     member.UpdateWeight(summary_.median, typical_size_, now);
     if (view_.IsDegraded(member.description().node)) member.MinimizeWeight();
+    summary_.name_count += static_cast<double>(member.state().name_count);
     if (!IsAvailable(member)) continue;
     summary_.mean_load += member.GetRelativeLoad() / static_cast<double>(members_.size());
     const MemberForecast forecast = member.Forecast(summary_.median, now);
@@ -204,7 +209,7 @@ std::optional<SubscriptionId> GroupAssigner::PlanVersion(const PlanVersionReques
     if (owner != nullptr) owner->AdjustLoad(-rate, now);
     member->AdjustLoad(rate, now);
   }
-  member->AddPlan(request.size, now);
+  member->AddPlan(request.size, summary_.median, now);
   const double transfer_seconds = member->Forecast(summary_.median, now).receive_backlog;
   plans_[request.object] = {member->id(), request.size,
                             now + tunables_.probation_time + FromSeconds(8 * transfer_seconds)};
@@ -225,8 +230,11 @@ void GroupAssigner::RecordPeakWork() {
 }
 
 double GroupAssigner::PredictEvenSplit(double size) const {
-  const double version_count = std::max(peak_work_[0].version_count, peak_work_[1].version_count);
-  const double byte_count = std::max(peak_work_[0].byte_count, peak_work_[1].byte_count);
+  // A backlog is no part of a burst, which has one version of each name.
+  const double version_count = std::min(
+      std::max(peak_work_[0].version_count, peak_work_[1].version_count), summary_.name_count);
+  const double byte_count = std::min(std::max(peak_work_[0].byte_count, peak_work_[1].byte_count),
+                                     summary_.name_count * typical_size_);
   const double service_seconds = summary_.median.service_seconds;
   const double transfer_seconds = size * summary_.median.seconds_per_byte;
   return std::max(
@@ -304,6 +312,9 @@ void GroupAssigner::MoveBacklog(MemberModel& source, const std::vector<BacklogOf
       ++comparison_count;
       const bool is_polling = member->state().is_waiting || member->state().held_count > 0;
       if (member == &source || other.is_overdue || !is_polling) continue;
+      // A second transfer must not take the link from a first one.
+      if (offer.byte_count >= kMinCostlyTransferBytes && other.receive_backlog > 0) continue;
+      if (offer.is_missing && !other.is_idle) continue;
       if (member->GetOwnSpeeds().service_seconds == 0) {
         other.speeds.service_seconds =
             std::max(other.speeds.service_seconds, assumed_speeds.service_seconds);
@@ -340,12 +351,16 @@ double GroupAssigner::GetRequiredGain(const BacklogOffer& offer, const MemberFor
   const double transfer_seconds = static_cast<double>(offer.byte_count) *
                                   destination.speeds.seconds_per_byte /
                                   static_cast<double>(offer.version_count);
-  return std::max({gain, service_seconds / 2 + transfer_seconds, ToSeconds(tunables_.min_gain)});
+  // A second transfer delays the destination's next burst. Of a missing object, most may have come.
+  const double transfer_cost = transfer_seconds * (offer.is_missing ? 6 : 2);
+  return std::max({gain, service_seconds / 2 + transfer_cost, ToSeconds(tunables_.min_gain)});
 }
 
 void GroupAssigner::MoveNames(MemberModel& source, const std::vector<NameOffer>& offers,
                               std::vector<NameMove>& moves) {
   const TimePoint now = loop_.GetTime();
+  const bool is_receiving = source.Forecast(summary_.median, now).receive_backlog > 0;
+  const double max_planned_load_ratio = source.HasRecentPlan(now) ? 0.7 : 1;
   size_t comparison_count = 0;
   for (const NameOffer& offer : offers) {
     const auto rate = static_cast<double>(offer.rate);
@@ -353,8 +368,13 @@ void GroupAssigner::MoveNames(MemberModel& source, const std::vector<NameOffer>&
     if (!IsMoreEven(source.GetRelativeLoad(), summary_.min_load, rate)) continue;
     std::vector<Candidate> candidates = ListCandidates(offer.name);
     comparison_count += candidates.size();
+    // Plans correct smaller differences, from the finish times that these loads only stand for.
+    // During a burst, the loads and weights are in flux.
+    const double max_load = source.GetRelativeLoad() * (is_receiving ? 0 : max_planned_load_ratio);
     std::erase_if(candidates, [&](const Candidate& candidate) {
       return candidate.member->IsOnProbation(now) || candidate.forecast.is_overdue ||
+             (candidate.member->HasRecentPlan(now) &&
+              candidate.member->GetRelativeLoad(rate) > max_load) ||
              !IsMoreEven(source.GetRelativeLoad(), candidate.member->GetRelativeLoad(rate), rate);
     });
     if (candidates.empty()) continue;

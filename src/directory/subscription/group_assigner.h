@@ -63,6 +63,7 @@ class GroupAssigner {
     double byte_rate = 0;
     double min_load = 0;  // Relative to the weights, among those that can take names.
     double mean_load = 0;
+    double name_count = 0;
     TimePoint expiry;
   };
 

@@ -20,7 +20,7 @@ struct GroupTunables {
   Duration averaging_time = std::chrono::seconds(5);  // Of service times and receive rates.
 
   // A put leaves its name's owner if that would finish after this multiple of an even split.
-  double lateness_factor = 1.25;
+  double lateness_factor = 1.2;
   Duration min_gain = std::chrono::milliseconds(50);  // Of a plan, or of moving a large object.
   Duration plan_timeout = std::chrono::milliseconds(200);
   // A queued version can move after half of the median service time, within these bounds. Earlier,

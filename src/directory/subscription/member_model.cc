@@ -66,36 +66,49 @@ void MemberModel::UpdateWeight(const MemberSpeeds& median, double typical_size, 
   if (is_significant(weight / weight_)) weight_ = static_cast<uint32_t>(weight);
 }
 
-bool MemberModel::IsReceiveOverdue(TimePoint now) const {
-  const double expected_seconds =
-      static_cast<double>(planned_bytes_) * receive_meter_.GetSecondsPerUnit();
-  return was_receive_overdue_ ||
-         (plan_count_ > 0 &&
-          ToSeconds(receive_meter_.GetPendingTime(now)) >
-              tunables_.lateness_factor * expected_seconds + 2 * ToSeconds(tunables_.min_gain) &&
-          expected_seconds > 0);
+void MemberModel::RestoreReceiveRate(ByteRate rate, TimePoint now) {
+  receive_meter_.RecordSample(static_cast<double>(rate), std::chrono::seconds(1), now);
 }
 
-void MemberModel::AddPlan(uint64_t size, TimePoint now) {
-  was_receive_overdue_ = IsReceiveOverdue(now);
+ByteRate MemberModel::GetReceiveRate() const {
+  const double seconds_per_byte = receive_meter_.GetSecondsPerUnit();
+  return seconds_per_byte > 0 ? static_cast<ByteRate>(1 / seconds_per_byte) : 0;
+}
+
+void MemberModel::AddPlan(uint64_t size, const MemberSpeeds& median, TimePoint now) {
+  if (const MemberForecast forecast = Forecast(median, now); forecast.is_receive_overdue) {
+    receive_sample_.min_seconds_per_byte = forecast.speeds.seconds_per_byte;
+  }
   planned_bytes_ += size;
-  ++plan_count_;
+  receive_sample_.max_plan_count = std::max(receive_sample_.max_plan_count, ++plan_count_);
   receive_meter_.SetBusy(true, now);
+  plan_time_ = now;
 }
 
 void MemberModel::RemovePlan(uint64_t size, std::optional<Duration> arrival_age, TimePoint now) {
-  if (arrival_age && IsReceiveOverdue(now))
-    receive_meter_.ForgetSamples();  // The link has changed.
-  was_receive_overdue_ = false;
+  constexpr double kMinChangeFactor = 2;
   planned_bytes_ -= size;
   --plan_count_;
   receive_meter_.SetBusy(plan_count_ > 0, now);
+  ReceiveSample& sample = receive_sample_;
   if (arrival_age) {
-    receive_meter_.RecordCompletion(static_cast<double>(size), now);
-    if (plan_count_ == 0) receive_meter_.RemoveBusyTime(*arrival_age);
-  } else {
-    receive_meter_.DiscardPendingTime(now);
+    sample.arrived_bytes += size;
+    ++sample.arrival_count;
   }
+  if (plan_count_ > 0 && sample.arrival_count < sample.max_plan_count) return;
+  if (sample.arrived_bytes > 0) {
+    const auto byte_count = static_cast<double>(sample.arrived_bytes);
+    const Duration pending_time = receive_meter_.GetPendingTime(now);
+    const Duration time =
+        std::max(pending_time - arrival_age.value_or(Duration()), pending_time / 64);
+    if (ToSeconds(time) > kMinChangeFactor * byte_count * receive_meter_.GetSecondsPerUnit() +
+                              2 * ToSeconds(tunables_.min_gain)) {
+      receive_meter_.ForgetSamples();  // The link has changed.
+    }
+    receive_meter_.RecordSample(byte_count, time, now);
+  }
+  receive_meter_.DiscardPendingTime(now);
+  sample = {.max_plan_count = plan_count_};
 }
 
 void MemberModel::AdjustLoad(double rate, TimePoint now) {
@@ -142,13 +155,18 @@ MemberForecast MemberModel::Forecast(const MemberSpeeds& median, TimePoint now) 
   forecast.compute_backlog =
       std::max(forecast.compute_backlog, ToSeconds(GetRemainingTime(now, expected_finish_time_)));
   if (plan_count_ > 0) {
+    // Transfers that are overdue are expected to take half as long again.
+    constexpr double kOverdueExtension = 1.5;
     const double pending_seconds = ToSeconds(receive_meter_.GetPendingTime(now));
-    const auto planned_bytes = static_cast<double>(planned_bytes_);
-    if (IsReceiveOverdue(now)) {
-      const double object_bytes = planned_bytes / static_cast<double>(plan_count_);
-      seconds_per_byte = std::max(seconds_per_byte, pending_seconds / object_bytes);
-    }
-    forecast.receive_backlog = PredictRemainder(planned_bytes * seconds_per_byte, pending_seconds);
+    const auto byte_count = static_cast<double>(planned_bytes_ + receive_sample_.arrived_bytes);
+    seconds_per_byte = std::max(seconds_per_byte, receive_sample_.min_seconds_per_byte);
+    forecast.is_receive_overdue =
+        pending_seconds > tunables_.lateness_factor * byte_count * seconds_per_byte +
+                              2 * ToSeconds(tunables_.min_gain);
+    if (forecast.is_receive_overdue)
+      seconds_per_byte = kOverdueExtension * pending_seconds / byte_count;
+    forecast.receive_backlog = std::max(byte_count * seconds_per_byte - pending_seconds,
+                                        static_cast<double>(planned_bytes_) * seconds_per_byte / 4);
   }
   forecast.is_idle =
       state_.is_waiting && state_.held_count + waiting_count == 0 && now >= expected_finish_time_;
@@ -188,24 +206,24 @@ std::string MemberModel::DescribeProblem(const MemberSpeeds& median, double typi
     return fmt::format("is slow: it needs {} for a version, and the median member {}",
                        FormatSeconds(own.service_seconds), FormatSeconds(median.service_seconds));
   }
-  if (own.seconds_per_byte > kLargeSlowdown * median.seconds_per_byte &&
-      (own.seconds_per_byte - median.seconds_per_byte) * typical_size > 1) {
+  const MemberForecast forecast = Forecast(median, now);
+  const double seconds_per_byte = forecast.speeds.seconds_per_byte;
+  if (median.seconds_per_byte > 0 && seconds_per_byte > kLargeSlowdown * median.seconds_per_byte &&
+      (seconds_per_byte - median.seconds_per_byte) * typical_size > 1) {
     return fmt::format("is slow: it receives {}/s, and the median member {}/s",
-                       FormatSize(static_cast<uint64_t>(1 / own.seconds_per_byte)),
+                       FormatSize(static_cast<uint64_t>(1 / seconds_per_byte)),
                        FormatSize(static_cast<uint64_t>(1 / median.seconds_per_byte)));
   }
   return "";
 }
 
 MemberSummary MemberModel::Summarize(TimePoint now) const {
-  const double seconds_per_byte = receive_meter_.GetSecondsPerUnit();
-  MemberSummary summary{
-      .member = id_,
-      .host = description_.host,
-      .process_id = description_.process_id,
-      .state = state_,
-      .receive_rate = seconds_per_byte > 0 ? static_cast<ByteRate>(1 / seconds_per_byte) : 0,
-      .weight = weight_};
+  MemberSummary summary{.member = id_,
+                        .host = description_.host,
+                        .process_id = description_.process_id,
+                        .state = state_,
+                        .receive_rate = GetReceiveRate(),
+                        .weight = weight_};
   MemberState& state = summary.state;
   if (state.held_count > 0) state.oldest_held_age += now - report_time_;
   if (state.last_poll_age && !state.is_waiting) *state.last_poll_age += now - report_time_;

@@ -39,6 +39,7 @@ struct MemberForecast {
   double current_remainder = 0;  // Of the version in progress.
   double compute_backlog = 0;    // Of all its versions, the planned ones included.
   double receive_backlog = 0;
+  bool is_receive_overdue = false;
   bool is_idle = false;  // It waits in a poll, and has no work.
   // It processes several versions at once and none waits, so it may be faster than it has shown.
   bool has_spare_threads = false;
@@ -71,7 +72,12 @@ class MemberModel {
   void UpdateWeight(const MemberSpeeds& median, double typical_size, TimePoint now);
   void MinimizeWeight() { weight_ = 1; }
 
-  void AddPlan(uint64_t size, TimePoint now);
+  void RestoreReceiveRate(ByteRate rate, TimePoint now);
+  ByteRate GetReceiveRate() const;
+  bool HasRecentPlan(TimePoint now) const {
+    return plan_time_ && now < *plan_time_ + tunables_.probation_time;
+  }
+  void AddPlan(uint64_t size, const MemberSpeeds& median, TimePoint now);
   void RemovePlan(uint64_t size, std::optional<Duration> arrival_age, TimePoint now);
   // Counts versions that are on their way from another member.
   void ExpectWorkUntil(TimePoint finish_time) { expected_finish_time_ = finish_time; }
@@ -98,9 +104,6 @@ class MemberModel {
     return state_.busy_time ? ToSeconds(*state_.busy_time + (now - report_time_)) : 0;
   }
 
-  // True if no planned object has arrived in more time than all of them were expected to take.
-  bool IsReceiveOverdue(TimePoint now) const;
-
   SubscriptionId id_;
   uint32_t attempt_;
   MemberDescription description_;
@@ -112,7 +115,16 @@ class MemberModel {
   CompletionMeter receive_meter_;  // Busy from a plan until its object has arrived.
   uint64_t planned_bytes_ = 0;
   uint64_t plan_count_ = 0;
-  bool was_receive_overdue_ = false;  // At a plan since the last arrival.
+  // Concurrent transfers share the link and end together, so one sample covers as many arrivals as
+  // there have been plans at once.
+  struct ReceiveSample {
+    uint64_t arrived_bytes = 0;
+    uint64_t arrival_count = 0;
+    uint64_t max_plan_count = 0;
+    double min_seconds_per_byte = 0;  // Set once it has taken much longer than expected.
+  };
+  ReceiveSample receive_sample_;
+  std::optional<TimePoint> plan_time_;
   TimePoint expected_finish_time_;
   double load_adjustment_ = 0;
   TimePoint load_adjustment_expiry_;

@@ -232,6 +232,7 @@ std::vector<NameOffer> GroupMember::ListNameOffers() {
 
 void GroupMember::ApplyAdvice(MemberAdvice advice) {
   if (advice.is_evicted) return on_eviction_();
+  description_.history = advice.history;
   for (const NameMove& move : advice.moves) {
     SubscriptionChannel* channel = FindChannel(move.name);
     if (channel == nullptr) continue;
