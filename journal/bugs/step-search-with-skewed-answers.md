@@ -45,6 +45,6 @@ and the call timed out instead of returning `None` after 0.45 s. A search of ove
 
 The peaks missed long histories and names that differ from step to step, and no variant noticed a search that returned an *old* step instead of none. Each leader now keeps its last 65,536 retirements.
 A search first reads every shard's log time, and each count includes the versions that have retired since. A version that was live at the start is then either counted or reported as retired, so
-the result stands unless some higher step reaches `name_count` with both. That costs one more round, and is exact, so a `name_count` that no step can reach still gives `None` beside a busy producer.
+the result stands unless some higher step reaches `name_count` with both. That costs one more round (2.2 to 3.6 ms with 16 shards), so searches within 100 ms share it. It is exact, so a `name_count` that no step can reach still gives `None` beside a busy producer.
 
 Asking for the retirements in a round *after* the search was tried first. It counted a version twice, once live and once retired, and such a `name_count` never got its answer.

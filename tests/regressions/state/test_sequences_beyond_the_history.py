@@ -35,6 +35,31 @@ def test_oldest_input_is_new_after_many_others(start_cluster):
         client.put("output/0", b"", sequence=subscription.poll(60).sequence)
 
 
+def test_import_keeps_the_sequences_of_many_inputs(start_cluster, tmp_path):
+    cluster = start_cluster(1, shards=1, tolerated_failures=0)
+    client = cluster.connect()
+    client.create_stream("output", keep_last=1)
+    input_count = 20_000
+    for index in range(input_count):
+        client.put_async(f"input/{index}", b"")
+    client.flush(timeout=None)
+    with client.subscribe("input/*") as subscription:
+        sequences = [subscription.poll(60).sequence for _ in range(input_count)]
+    unprocessed = sequences[::1_000]
+    del sequences[::1_000]
+    for sequence in sequences:
+        client.put_async("output/0", b"", sequence=sequence)
+    client.flush(timeout=None)
+    cluster.run_cli("export", "output", tmp_path / "archive")
+    client.delete_stream("output")
+    cluster.run_cli("import", tmp_path / "archive")
+    for sequence in sequences[::100]:
+        with pytest.raises(rostrum.AlreadyExistsError):
+            client.put("output/0", b"", sequence=sequence)
+    for sequence in unprocessed:
+        client.put("output/0", b"", sequence=sequence)
+
+
 def test_imported_merged_rollback_spares_a_later_sequence(start_cluster, tmp_path):
     cluster = start_cluster(1, shards=1, tolerated_failures=0)
     client = cluster.connect()

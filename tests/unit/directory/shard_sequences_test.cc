@@ -107,6 +107,7 @@ TEST(EventSequenceSetTest, ForgettingNeverTurnsACommittedSequenceIntoANewOne) {
     ASSERT_NE(membership, has_committed ? kAbsent : kPresent);
     forgotten_count += membership == kForgotten ? 1 : 0;
     if (membership == kAbsent) {
+      if (output % 20'000 < 10) set = *Decode<EventSequenceSet>(Encode(set));
       set.Insert(sequence, output, output / 30'000 % 2 == 0 ? 4 : 1);
       committed.emplace(id, sequence.number);
     } else if (has_committed && output > 110'000 && output % 100 == 0) {

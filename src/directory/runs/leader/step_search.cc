@@ -213,14 +213,11 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchBesideRetention(Query query)
   // The caller repeats the request, and must learn the cause before its timeout.
   const TimePoint end_time = context_.loop().MakeDeadline(context_.GetFailureTimeout() / 8);
   for (int count = 0; count < kMaxSearchCount && !context_.loop().HasPassed(end_time); ++count) {
-    ReadClockRequest request;
-    const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
-    const auto clocks = co_await leaders_.CallAllShards(request, deadline);
-    query.start_times.clear();
-    for (const Result<ShardClock>& clock : clocks) {
-      ROSTRUM_CO_RETURN_IF_ERROR(clock);
-      query.start_times.push_back(clock->log_time);
+    // Earlier times only add retirements, so a busy caller's searches share them.
+    if (count > 0 || context_.loop().HasPassed(log_times_expiry_)) {
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await ReadLogTimes());
     }
+    query.start_times = log_times_;
     Result<Outcome> outcome = co_await SearchVerifiedSteps(query);
     if (!outcome.ok() || !outcome->has_raced_retention) co_return outcome;
   }
@@ -228,6 +225,21 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchBesideRetention(Query query)
       ErrorCode::kUnavailable,
       "a step of {:?} with name_count={} names may have retired between the answers of two shards",
       query.patterns.front(), query.name_count);
+}
+
+Task<Status> StepSearch::ReadLogTimes() {
+  ReadClockRequest request;
+  const TimePoint expiry = context_.loop().MakeDeadline(context_.GetRetryDelay());
+  const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+  const auto clocks = co_await leaders_.CallAllShards(request, deadline);
+  std::vector<Duration> log_times;
+  for (const Result<ShardClock>& clock : clocks) {
+    ROSTRUM_CO_RETURN_IF_ERROR(clock);
+    log_times.push_back(clock->log_time);
+  }
+  log_times_ = std::move(log_times);
+  log_times_expiry_ = expiry;
+  co_return Status();
 }
 
 // A stream without a step or a run from before the recovery counts as new, or no stage could start.

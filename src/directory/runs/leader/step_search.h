@@ -92,6 +92,7 @@ class StepSearch {
   Task<Result<ResumeStep>> FindUsableStep(const Query& query);
   // Returns an outcome above whose step none was complete when the search began.
   Task<Result<Outcome>> SearchBesideRetention(Query query);
+  Task<Status> ReadLogTimes();
   Status CheckRecoveryLostNoStep(std::string_view pattern, const Outcome& outcome) const;
   // Returns a step only if its holders answer now. A failed node is not suspect at once.
   Task<Result<Outcome>> SearchVerifiedSteps(Query query);
@@ -111,6 +112,8 @@ class StepSearch {
   LeaderClient& leaders_;
   // Has the keys with a running search. The value is for the callers that await the next one.
   std::map<SearchKey, std::optional<SharedResult>> next_results_;
+  std::vector<Duration> log_times_;  // By shard, from a recent read.
+  TimePoint log_times_expiry_ = TimePoint::min();
   TaskGroup tasks_;
 };
 
