@@ -42,26 +42,31 @@ Task<> StreamTableSaver::SaveLatestTable() {
       auto write = seeds_.SaveStreamTable(table);
       status = co_await write;
     }
+    attempted_epoch_ = table.epoch;
     if (status.ok()) saved_ = std::move(table);
-    stall_time_ = status.ok() ? kNoDeadline : loop_.GetTime();
+    stall_time_ = kNoDeadline;
     write_ended_.NotifyAll();
     if (status.ok()) continue;
     if (!std::exchange(has_failed, true)) {
       Log(LogLevel::kWarning, "cannot save the stream settings for `rostrum recover`: {}",
           status.message());
     }
-    co_await Sleep(loop_, failure_timeout);
-    if (!LeadsController()) break;
+    // A refusal at the epoch of the newest saved table has not marked that one.
+    const TimePoint retry_time = loop_.MakeDeadline(failure_timeout);
+    while (awaited_epoch_ <= attempted_epoch_ && !loop_.HasPassed(retry_time))
+      co_await write_requested_.Wait(retry_time);
+    if (awaited_epoch_ <= attempted_epoch_ && !LeadsController()) break;
   }
-  stall_time_ = kNoDeadline;
 }
 
 Task<Result<EmptyReply>> StreamTableSaver::HandleAwait(AwaitStreamTableRequest request) {
   const TimePoint deadline = loop_.MakeDeadline(view_.settings().failure_timeout);
   while (view_.map().epoch < request.epoch && !loop_.HasPassed(deadline))
     co_await view_.WaitForChange(deadline);
+  awaited_epoch_ = std::max(awaited_epoch_, std::min(request.epoch, view_.map().epoch));
+  write_requested_.NotifyAll();
   StartSaving();  // This node may have lost the leadership since the commit.
-  while (saved_.epoch < request.epoch && !loop_.HasPassed(std::min(deadline, stall_time_)))
+  while (attempted_epoch_ < request.epoch && !loop_.HasPassed(std::min(deadline, stall_time_)))
     co_await write_ended_.Wait(std::min(deadline, stall_time_));
   co_return EmptyReply{};
 }

@@ -30,6 +30,10 @@ class StreamTableSaver {
   SeedSource& seeds_;
   const uint64_t space_directory_id_;
   StreamTable saved_;
+  Epoch
+      attempted_epoch_{};  // Of the last write. One that fails marks the older tables as outdated.
+  Epoch awaited_epoch_{};
+  Notifier write_requested_{loop_};
   TimePoint stall_time_ = kNoDeadline;  // From then on, no request waits for the pending table.
   Notifier write_ended_{loop_};
   TaskGroup save_task_;

@@ -29,6 +29,8 @@ def test_restore_and_import_keep_the_version(start_cluster, disk_directory):
     for node in others:
         node.wait_for_exit()
 
+    # No version becomes lost while the resume awaits a node that had not died before it.
+    late_node = others.pop()
     for node in others:
         node.start(wait=False)
     others[0].wait_for_state("up")
@@ -36,7 +38,7 @@ def test_restore_and_import_keep_the_version(start_cluster, disk_directory):
         commands = [["export", "data", archive], ["checkpoint", checkpoint]]
         copies = [executor.submit(cluster.run_cli, *command) for command in commands]
         concurrent.futures.wait(copies, timeout=3)  # They take their cuts, and await the holders.
-        for node in holders:
+        for node in [*holders, late_node]:
             node.start()
         for copy in copies:
             copy.result()
