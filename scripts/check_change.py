@@ -85,7 +85,7 @@ def plan_commands(commit: str, files: list[str], jobs: int, repeat_count: int) -
     test_ids = select_process_tests(commit, files)
     targets = [f"{program}_test" for program in patterns]
     if test_ids or not targets:
-        targets += ["rostrum_executable", "rostrum", "_native"]
+        targets += ["rostrum_executable", "librostrum.so", "_native"]
     commands = [["make", "build", "PRESET=release", f"JOBS={jobs}", f"TARGET={' '.join(targets)}"]]
     if patterns:
         ctest = ["ctest", "--preset=release", "--progress", "--parallel", str(jobs)]

@@ -26,8 +26,8 @@ def get_function_id(test_id):
 
 def pytest_generate_tests(metafunc):
     if (repeat_count := metafunc.config.getoption("repeat")) > 1:
-        metafunc.fixturenames.append("repetition")
-        metafunc.parametrize("repetition", range(repeat_count))
+        metafunc.fixturenames.append("repeat_index")
+        metafunc.parametrize("repeat_index", range(repeat_count))
 
 
 @pytest.hookimpl(trylast=True)

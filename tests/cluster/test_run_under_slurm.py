@@ -1,9 +1,8 @@
 """examples/slurm/campaign.sbatch through the silent crash of a host, which Slurm does not notice.
 
-With `pytest -s`, each test prints its restart time. ROSTRUM_TEST_CRASH_COUNT repeats the tests.
+With `pytest -s`, each test prints its restart time. `--repeat=COUNT` repeats the tests.
 """
 
-import os
 import sys
 import time
 
@@ -47,10 +46,9 @@ def check_results(site):
     wait_until(lambda: not any(has_process(host, "^[^ ]*python[^ ]* ") for host in site.hosts))
 
 
-@pytest.mark.parametrize("repetition", range(int(os.environ.get("ROSTRUM_TEST_CRASH_COUNT", "1"))))
 @pytest.mark.parametrize("role", ["rank", "supervisor"])
 @pytest.mark.parametrize("launcher", LAUNCHERS)
-def test_the_stage_resumes_after_a_silent_crash(site, launcher, role, repetition):
+def test_the_stage_resumes_after_a_silent_crash(site, launcher, role):
     start_campaign(site, launcher)
     host = site.hosts[-1]
     if role == "supervisor":
