@@ -7,6 +7,7 @@ option(ROSTRUM_WARNINGS_AS_ERRORS "Fail the build on compiler warnings" OFF)
 # With glibc's allocator, nodes commit a fifth fewer small puts (journal/small-put-rate.md).
 option(ROSTRUM_USE_JEMALLOC "Link the executable to jemalloc" ON)
 set(ROSTRUM_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
+set(ROSTRUM_BUNDLED_LICENSES "" CACHE PATH "Build a portable wheel, with the licences in this directory")
 
 include(GNUInstallDirs)
 include(cmake/compiler.cmake)

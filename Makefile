@@ -23,7 +23,7 @@ export CCACHE_BASEDIR = $(CURDIR)
 export CCACHE_NOHASHDIR = 1
 
 .PHONY: build build-deps deps all-deps print-jobs demo check test test-unit test-cluster test-repeat \
-  fuzz lint format clean wheel test-wheel
+  fuzz lint format clean wheel host-wheel test-wheel
 .NOTPARALLEL:
 
 build: build-deps
@@ -90,8 +90,11 @@ fuzz: build-deps
 	cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
 	printf '%s\n' build/fuzz/bin/*_fuzzer | xargs -P $(JOBS) -n 1 scripts/fuzz.sh $(FUZZ_SECONDS)
 
-# With the options of the release preset, the compiler cache has the objects of `make build`.
 wheel: .venv/requirements-dev.txt
+	.venv/bin/python scripts/build_wheels.py --jobs $(JOBS) $(PYTHON_VERSIONS)
+
+# With the options of the release preset, the compiler cache has the objects of `make build`.
+host-wheel: .venv/requirements-dev.txt
 	rm -rf dist build/wheel
 	CXX=c++ SKBUILD_BUILD_DIR=build/wheel CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) \
 	  CMAKE_ARGS="-DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DROSTRUM_WARNINGS_AS_ERRORS=ON \

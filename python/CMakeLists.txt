@@ -8,6 +8,10 @@ nanobind_add_module(_native NOMINSIZE NB_SUPPRESS_WARNINGS ${native_sources})
 target_compile_definitions(_native PRIVATE ROSTRUM_VERSION="${PROJECT_VERSION}")
 target_link_libraries(_native PRIVATE rostrum_client)
 target_link_options(_native PRIVATE LINKER:--exclude-libs,ALL)
+if(SKBUILD)
+  file(GLOB nanobind_license ${nanobind_DIR}/../../nanobind-*.dist-info/licenses/LICENSE)
+  install(FILES ${nanobind_license} DESTINATION ${SKBUILD_METADATA_DIR}/licenses/nanobind)
+endif()
 
 # With links to the sources, <build directory>/python works as PYTHONPATH without an installation.
 set(package_directory ${CMAKE_CURRENT_BINARY_DIR}/rostrum)

@@ -9,7 +9,7 @@ from harness import make_environment, run_program
 pytestmark = pytest.mark.tmpfs
 
 SCRIPT = """
-import asyncio, concurrent.futures, sys
+import asyncio, concurrent.futures, multiprocessing, sys
 import rostrum
 
 client = rostrum.connect(node="n0", shared_memory=sys.argv[2] == "True")
@@ -19,7 +19,7 @@ def put_results(index):
         client.put_async(f"results/{index}", bytes(30000), step=step)
 
 def run_pool(index):
-    with concurrent.futures.ProcessPoolExecutor(1) as pool:
+    with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
         pool.submit(put_results, index).result()
 
 for index in range(3):

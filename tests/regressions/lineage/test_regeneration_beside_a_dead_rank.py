@@ -28,6 +28,7 @@ def run_rank(rank):
         time.sleep(0.3)
 
 if run == "1":
+    multiprocessing.set_start_method("fork")
     barrier = multiprocessing.Barrier(4)
     for rank in range(4):
         multiprocessing.Process(target=run_rank, args=(rank,)).start()
