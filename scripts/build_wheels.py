@@ -36,7 +36,9 @@ def create_environment(prefix: Path, *arguments: str) -> None:
         return
     shutil.rmtree(prefix, ignore_errors=True)
     command = ["micromamba", "create", "--yes", "--quiet", f"--prefix={prefix}"]
-    subprocess.run([*command, "--override-channels", "--channel=conda-forge", *arguments], check=True)
+    subprocess.run(
+        [*command, "--override-channels", "--channel=conda-forge", *arguments], check=True
+    )
     stamp.write_text(specification)
 
 

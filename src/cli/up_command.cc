@@ -2,8 +2,6 @@
 #include <sys/file.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/classification.hpp>
-#include <boost/algorithm/string/split.hpp>
 #include <memory>
 #include <set>
 #include <thread>
@@ -43,6 +41,7 @@ struct UpArguments {
   std::vector<Host>
       hosts;  // If not empty, they have been read already. A pipe cannot be read again.
   std::string ssh_command = "ssh -oBatchMode=yes -oConnectTimeout=20";
+  std::optional<std::string> launcher_template;
   bool list_hosts = false;
   std::optional<std::string> checkpoint_directory;
   NodeOptions node;
@@ -133,9 +132,14 @@ Result<SpaceStatus> StartNodes(const UpArguments& arguments, const SpaceDirector
       .hosts = *hosts,
       .node_arguments = FormatOptionValues(GetPortableValues(*arguments.node_group)),
       .min_node_count = arguments.min_node_count};
-  if (!arguments.use_slurm)
-    boost::split(options.ssh_command, arguments.ssh_command, boost::is_space(),
-                 boost::token_compress_on);
+  if (arguments.launcher_template) {
+    const Result<RemoteLauncher> launcher =
+        RemoteLauncher::ParseTemplate(*arguments.launcher_template);
+    ROSTRUM_RETURN_IF_ERROR(launcher);
+    options.launcher = *launcher;
+  } else if (!arguments.use_slurm) {
+    options.launcher = RemoteLauncher::CreateRemoteShell(arguments.ssh_command);
+  }
   return StartRemoteSpace(space, options, call);
 }
 
@@ -317,9 +321,15 @@ void AddPlacementOptions(CLI::App& group, UpArguments& arguments) {
   group.add_option("--hostfile", arguments.hostfile, "Run one node per line \"HOST [RACK]\"")
       ->type_name("FILE")
       ->excludes(nodes, racks, slurm);
-  group.add_option("--ssh", arguments.ssh_command, "Remote shell for --hostfile")
-      ->type_name("COMMAND")
-      ->capture_default_str();
+  CLI::Option* ssh =
+      group.add_option("--ssh", arguments.ssh_command, "Remote shell for --hostfile")
+          ->type_name("COMMAND")
+          ->capture_default_str();
+  group
+      .add_option("--launcher", arguments.launcher_template,
+                  "Instead of --ssh: a command with {host} and {command}, run without a shell")
+      ->type_name("TEMPLATE")
+      ->excludes(nodes, racks, slurm, ssh);
   group
       .add_option("--min-nodes", arguments.min_node_count,
                   "Succeed without the nodes that fail, if this many run (default: all)")

@@ -12,7 +12,6 @@
 #include "launch/process.h"
 #include "launch/process_record.h"
 #include "launch/slurm.h"
-#include "launch/ssh.h"
 #include "launch/startup_monitor.h"
 
 namespace rostrum {
@@ -74,7 +73,7 @@ class RemoteLaunch {
   }
 
  private:
-  bool UsesSlurm() const { return options_.ssh_command.empty(); }
+  bool UsesSlurm() const { return !options_.launcher; }
 
   Status RunOnHost(const Host& host, const std::string& flag, const CallOptions& call) const {
     if (call.timeout == Duration::zero() || (call.is_interrupted && call.is_interrupted()))
@@ -84,8 +83,9 @@ class RemoteLaunch {
     command.insert(command.begin(),
                    {GetExecutablePath(), "node", flag, "--log-to-space", "--wait-for-space"});
     command.insert(command.end(), options_.node_arguments.begin(), options_.node_arguments.end());
-    return UsesSlurm() ? StartSlurmTask(host, command, call)
-                       : RunOverSsh(options_.ssh_command, host.name, command, call);
+    if (!options_.launcher) return StartSlurmTask(host, command, call);
+    return RunProgram({.arguments = options_.launcher->BuildCommand(host.name, command)}, call)
+        .status();
   }
 
   std::vector<Status> RunOnHosts(const std::vector<Host>& hosts, const std::string& flag,

@@ -1,10 +1,12 @@
 // Starts one node per host. The hosts share the space directory and this executable's path.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "launch/hostfile.h"
+#include "launch/remote_launcher.h"
 #include "protocol/admin_messages.h"
 #include "protocol/space_directory.h"
 #include "rostrum/client.h"
@@ -13,7 +15,7 @@ namespace rostrum {
 
 struct RemoteSpaceOptions {
   std::vector<Host> hosts;                  // Each node has the name of its host.
-  std::vector<std::string> ssh_command;     // If empty, srun starts the nodes.
+  std::optional<RemoteLauncher> launcher;   // Without one, srun starts the nodes.
   std::vector<std::string> node_arguments;  // Further options of `rostrum node`.
   uint32_t min_node_count = 0;              // See StartupMonitor.
 };
