@@ -15,15 +15,8 @@
 namespace rostrum::client {
 namespace {
 
-struct ThreadStart {
-  const char* name;
-  std::function<void()> function;
-};
-
 void* RunThread(void* argument) {
-  const std::unique_ptr<ThreadStart> start(static_cast<ThreadStart*>(argument));
-  pthread_setname_np(pthread_self(), start->name);
-  start->function();
+  (*std::unique_ptr<std::function<void()>>(static_cast<std::function<void()>*>(argument)))();
   return nullptr;
 }
 
@@ -59,13 +52,14 @@ Status StartBackgroundThread(const char* name, std::function<void()> function) {
   size_t default_stack_size = 0;
   pthread_attr_getstacksize(&attributes, &default_stack_size);
   pthread_attr_setstacksize(&attributes, default_stack_size + CountThreadLocalBytes());
-  pthread_attr_setdetachstate(&attributes, PTHREAD_CREATE_DETACHED);
 
-  auto start = std::make_unique<ThreadStart>(ThreadStart{name, std::move(function)});
+  auto start = std::make_unique<std::function<void()>>(std::move(function));
   pthread_t thread{};
   errno = pthread_create(&thread, &attributes, RunThread, start.get());
   if (errno != 0) return MakeSystemError(fmt::format("start thread {}", name));
   std::ignore = start.release();
+  pthread_setname_np(thread, name);
+  pthread_detach(thread);
   return {};
 }
 
