@@ -5,6 +5,14 @@
 
 add_link_options(-static-libstdc++)
 find_path(header_directory fmt/core.h REQUIRED)
+
+# conda's specs file would leave the toolchain's directory in the run path of each installed binary.
+# Only the build's binaries get it, so that the libraries which they bundle are the toolchain's.
+execute_process(COMMAND ${CMAKE_CXX_COMPILER} -dumpspecs
+                OUTPUT_FILE ${PROJECT_BINARY_DIR}/builtin.specs COMMAND_ERROR_IS_FATAL ANY)
+add_link_options(-specs=${PROJECT_BINARY_DIR}/builtin.specs)
+cmake_path(REPLACE_FILENAME header_directory lib OUTPUT_VARIABLE CMAKE_BUILD_RPATH)
+
 foreach(library IN ITEMS fmt spdlog tomlplusplus)
   add_library(${library}::${library} INTERFACE IMPORTED)
   target_include_directories(${library}::${library} INTERFACE ${header_directory})

@@ -115,6 +115,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## Launching (`launch`)
 
 - [Launching and packaging](launching-and-packaging.md)
+- [A portable wheel](portable-wheel.md)
 - [One Slurm step per host, and no srun](slurm-steps.md)
 - [`rostrum run` and its standby](run-supervision.md)
 

@@ -40,6 +40,7 @@ target_link_libraries(rostrum_executable PRIVATE rostrum_cli)
 if(ROSTRUM_USE_JEMALLOC AND NOT ROSTRUM_SANITIZERS)
   pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
   target_link_libraries(rostrum_executable PRIVATE PkgConfig::jemalloc)
+  target_sources(rostrum_executable PRIVATE ${PROJECT_SOURCE_DIR}/cmake/jemalloc_aligned_alloc.cc)
 endif()
 
 # The client library that applications link.

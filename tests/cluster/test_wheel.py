@@ -70,7 +70,8 @@ def test_wheel_is_self_contained(disk_directory, wheel):
     run_program("rostrum", "up", "--nodes=3", "--ram=64MB", "--data-dir=data", **options)
     try:
         assert run_program("python", "-c", script, **options).stdout == "1000000\n"
-        report = run_program("rostrum", *make_campaign_arguments(), "--json", **options).stdout
+        campaign = make_campaign_arguments(data_dir=disk_directory / "campaign")
+        report = run_program("rostrum", *campaign, "--json", **options).stdout
         assert json.loads(report)["violations"] == []
         if is_portable:
             check_portability(package, binaries, options)
