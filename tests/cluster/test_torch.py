@@ -7,6 +7,7 @@ import re
 import sys
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from client_programs import SYSTEM_PYTHON, require_modules
@@ -46,7 +47,9 @@ def train(
             ]
         )
         program = Path(__file__).parent / "programs/train_rank.py"
-        return json.loads(run_program(SYSTEM_PYTHON, program, arguments, env=environment).stdout)
+        return json.loads(
+            run_program(SYSTEM_PYTHON, program, arguments, env=environment).stdout.splitlines()[-1]
+        )
 
     with concurrent.futures.ThreadPoolExecutor(rank_count) as pool:
         return list(pool.map(run_rank, range(rank_count)))
@@ -112,6 +115,25 @@ def test_single_process_cases(shared_cluster, case):
 def test_package_does_not_import_torch():
     script = "import sys, rostrum; print('torch' in sys.modules)"
     assert run_program(sys.executable, "-c", script, env=make_environment("")).stdout == "False\n"
+
+
+def test_training_example_runs_with_the_start_method_of_python_3_14(shared_cluster, tmp_path):
+    """A forkserver worker imports the main module."""
+    require_modules("rostrum, torch")
+    client = shared_cluster.connect()
+    client.create_stream("reduced", until_consumed=["training"])
+    for _ in range(4):
+        client.put("reduced/0", {"features": np.ones(16, "f4"), "energy": np.ones(1, "f4")})
+    client.close_stream("reduced")
+    script = """import multiprocessing, os, runpy
+multiprocessing.set_start_method("forkserver")
+runpy.run_path(os.path.abspath("train.py"), run_name="__main__")"""
+    rendezvous = f"file://{tmp_path}/rendezvous?rank=0&world_size=1"
+    environment = make_environment(shared_cluster.space) | {"GLOO_SOCKET_IFNAME": "lo"}
+    environment["PYTHONDONTWRITEBYTECODE"] = "1"
+    directory = SOURCE_DIRECTORY / "examples/lammps"
+    run_program(SYSTEM_PYTHON, "-c", script, rendezvous, env=environment, cwd=directory)
+    assert list_unacknowledged(client, "reduced") == []
 
 
 def test_lammps_campaign_loses_at_most_two_periods():

@@ -13,7 +13,7 @@ def load_sample(version):
     return version.step
 
 dataset = StreamDataset(client, "data/*", "training", load_sample)
-batches = iter(dataset.load_batches(1, num_workers=1))
+batches = iter(dataset.load_batches(1, num_workers=1, multiprocessing_context="fork"))
 steps = []
 for attempt in range(4):
     try:
