@@ -28,6 +28,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Failure detection without the controller](failure-detection.md)
 - [The pause after a silent failure](failure-pause.md)
 - [False suspicions and elections sustained an overload](overload-feedback.md)
+- [Slow leaders, degraded nodes and cut paths](degraded-nodes.md)
+- [The cost of a membership change at 10,000 nodes](membership-at-10000-nodes.md)
 - [What lets `down` report success](down-evidence.md)
 
 ## Directory (`directory`)
@@ -71,6 +73,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 
 ## Memory and disk (`store`)
 
+- [One capacity rule instead of reservations](capacity-rule.md)
 - [Best-fit ranges against fixed frames](arena-allocator.md)
 - [The arena's pages and allocator](arena-pages.md)
 - [Saturated pairs in a small arena](saturated-arena.md)
@@ -133,6 +136,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 
 ## Tests and reviews
 
+- [Continuous integration in a third of the time](continuous-integration.md)
 - [Seeded simulation](simulation.md)
 - [A week of failures in one run](soak.md)
 - [Checking the promises from outside](independent-check.md)

@@ -14,9 +14,20 @@ _Sequence: TypeAlias = tuple[int, int, int]
 PutOptions: TypeAlias = tuple[int | None, str, int | _Sequence | None, Lineage | None, int | None]
 # (version, step, newer_than)
 _Selector: TypeAlias = tuple[int | None, int | None, int | None]
-# (name, version, step, size, checksum, attributes, [(node, rack)], lineage, relies_on_lineage, run)
+# (name, version, step, size, checksum, attributes, [(node, rack)], lineage, relies_on_lineage, run,
+# timings)
 Info: TypeAlias = tuple[
-    str, int, int | None, int, int, str, list[tuple[str, str]], Lineage | None, bool, int
+    str,
+    int,
+    int | None,
+    int,
+    int,
+    str,
+    list[tuple[str, str]],
+    Lineage | None,
+    bool,
+    int,
+    tuple[float, ...] | None,
 ]
 # (name, dtype, shape, is_column_major, buffer)
 Array: TypeAlias = tuple[str, str, list[int], bool, Buffer]
@@ -53,6 +64,22 @@ class NameIterator:
 class VersionIterator:
     def get_epoch(self) -> int: ...
     def get_next_page(self, timeout: _Timeout, /) -> list[VersionInfo]: ...
+
+class Step:
+    def describe(self) -> tuple[int, int, int, dict[str, int]]: ...
+    def list_arrays(self, timeout: _Timeout, /) -> list[str]: ...
+    def describe_array(self, array: str, timeout: _Timeout, /) -> tuple[str, list[int]]: ...
+    def list_blocks(
+        self, array: str, timeout: _Timeout, /
+    ) -> list[tuple[str, list[int], list[int]]]: ...
+    def read_many(self, requests: list[Any], timeout: _Timeout, /) -> list[Any]: ...
+    def ack(self, timeout: _Timeout, /) -> None: ...
+
+class StepSubscription:
+    def poll(self, steps: list[Step], timeout: _Timeout, /) -> bool: ...
+    def has_ended(self) -> bool: ...
+    def get_retired_count(self) -> int: ...
+    def close(self) -> None: ...
 
 class Subscription:
     def has_ended(self) -> bool: ...
@@ -180,6 +207,24 @@ def get_many(
     timeout: _Timeout,
     /,
 ) -> list[Any]: ...
+def get_step(
+    client: Client,
+    stream: str,
+    step: int | None,
+    wait: bool,
+    name_count: int | None,
+    timeout: _Timeout,
+    /,
+) -> Step: ...
+def subscribe_steps(
+    client: Client,
+    stream: str,
+    group: str | None,
+    reader: tuple[int, int] | None,
+    name_count: int | None,
+    timeout: _Timeout,
+    /,
+) -> StepSubscription: ...
 def list_versions(client: Client, pattern: str, /) -> VersionIterator: ...
 def retire_all(client: Client, pattern: str, timeout: _Timeout, /) -> int: ...
 

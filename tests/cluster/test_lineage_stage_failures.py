@@ -1,5 +1,6 @@
 """Lineage while a whole stage fails or is redeployed, after a resume, and in a full space."""
 
+import itertools
 import time
 
 import pytest
@@ -226,10 +227,11 @@ def test_consumer_drains_a_space_too_full_for_replicas(
     client.create_stream("output", until_consumed=["analysis"])
     stage = start_stage(cluster)
     nodes = list(cluster.nodes)
-    # The puts reserve their replicas, so the space has that capacity only until they are done.
-    spare_nodes = [cluster.add_node(ram="64MB", disk="256MB") for _ in range(2)]
-    for node in nodes:
-        stage.put_dependents(stage.connect_producer(node.name), 40, 1_000_000, suffix=node.name)
+    # The puts need capacity for their replicas, so the space has it only until they are done.
+    spare_nodes = [cluster.add_node(ram="64MB", disk="512MB") for _ in range(3)]
+    for node, spare_node in zip(nodes, itertools.cycle(spare_nodes)):
+        producer = stage.connect_producer(spare_node.name)
+        stage.put_dependents(producer, 40, 1_000_000, suffix=node.name)
     for node in spare_nodes:
         cluster.run_cli("drain", node.name)
     assert stage.get_recipe_status()["dependent_versions"] > 120

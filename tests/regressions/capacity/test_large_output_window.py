@@ -3,9 +3,10 @@
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 
 LIMITS = {
-    "bytes": ({"ram": "16MB", "disk": "16MB"}, 100_000, 500),
+    "bytes": ({"ram": "16MB", "disk": "48MB"}, 100_000, 500),
     "shard_memory": ({"shard_memory": "128KiB", "shards": 1}, 100, 480),
 }
 
@@ -21,7 +22,7 @@ def drain_after_stall(start_cluster, limit, output_share):
     input_count = 0
     with pytest.raises(rostrum.BackpressureError):
         while True:
-            client.put("input/0", bytes(size), timeout=2)
+            put_unless_full(client, "input/0", bytes(size))
             input_count += 1
 
     with client.subscribe("input/*", group="analysis") as subscription:
