@@ -54,6 +54,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## Subscriptions (`directory/subscription`)
 
 - [Assigning a group's names without an assigner](group-assignment.md)
+- [One assigner, and versions that choose their member](group-assigner.md)
+- [Acknowledgements in batches](batched-acknowledgements.md)
 - [Keeping pollers away from a shard](pollers.md)
 
 ## Runs and checkpoints (`directory/runs`, `archive`)
@@ -101,6 +103,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [The replica on the consumer's node, or on an idle peer](replica-placement.md)
 - [Why the first burst took two transfers](first-burst.md)
 - [One hedge rule for puts](put-hedging.md)
+- [Where replicas go during a stall](stall-placement.md)
 - [Hand-off speed: the roofline, and the comparison with the baseline](handoff-speed.md)
 - [The rate of small puts](small-put-rate.md)
 - [Signals and limits that end every node at once](process-limits.md)
@@ -118,6 +121,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## Launching (`launch`)
 
 - [Launching and packaging](launching-and-packaging.md)
+- [A portable wheel](portable-wheel.md)
 - [One Slurm step per host, and no srun](slurm-steps.md)
 - [`rostrum run` and its standby](run-supervision.md)
 

@@ -26,6 +26,8 @@ Json ConvertNode(const NodeStatus& node) {
           {"sent_bytes", usage.sent_bytes},
           {"hedged_bytes", usage.hedged_bytes},
           {"received_bytes", usage.received_bytes},
+          {"relayed_bytes", usage.relayed_bytes},
+          {"repeated_bytes", usage.repeated_bytes},
           {"disk_written_bytes", usage.disk_written_bytes},
           {"disk_read_bytes", usage.disk_read_bytes},
           {"cpu_seconds", ToSeconds(usage.cpu_time)},
