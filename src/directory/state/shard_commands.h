@@ -16,6 +16,7 @@
 #include "protocol/cluster_map.h"
 #include "protocol/lineage_messages.h"
 #include "protocol/name_state_messages.h"
+#include "protocol/parking_messages.h"
 #include "protocol/run_restore_messages.h"
 
 namespace rostrum {
@@ -160,15 +161,14 @@ struct OpenShardCommand {
   RecoveryGeneration generation{};
 };
 
-using ShardCommand =
-    std::variant<CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest,
-                 OfferReplicasRequest, ReportBadReplicaRequest, UpdateMapCommand,
-                 ConfirmDropsCommand, MarkLostCommand, TickCommand, PinInputRequest,
-                 ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
-                 FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest,
-                 RecordAssignmentCommand, DecideRunRecordCommand, ApplyRunRecordCommand,
-                 CheckRetentionCommand, ChecksumCommand, RefoundShardCommand, OpenShardCommand,
-                 RestoreRunsRequest, RetireLostCommand, AckBatchRequest, RetireMatchingRequest>;
+using ShardCommand = std::variant<
+    CommitRequest, AckRequest, RetireRequest, RetireAfterStepRequest, OfferReplicasRequest,
+    ReportBadReplicaRequest, UpdateMapCommand, ConfirmDropsCommand, MarkLostCommand, TickCommand,
+    PinInputRequest, ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
+    FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest, RecordAssignmentCommand,
+    DecideRunRecordCommand, ApplyRunRecordCommand, CheckRetentionCommand, ChecksumCommand,
+    RefoundShardCommand, OpenShardCommand, RestoreRunsRequest, RetireLostCommand, AckBatchRequest,
+    RetireMatchingRequest, ParkVersionRequest, RetryParkedRequest>;
 
 // An entry applies by the rules of the build that proposed it, so that a replica which replays it
 // after an upgrade reaches the same state as one whose snapshot includes it.

@@ -27,7 +27,14 @@ struct RetiredStep {
 
 // The results of one log entry that the shard's leader must act on.
 struct ShardEffects {
+  struct Acknowledgement {
+    std::string name;
+    std::string group;
+    VersionRange range;
+  };
+
   bool has_new_version = false;
+  std::vector<Acknowledgement> acknowledgements;  // Those that succeeded.
   std::vector<DroppedReplica> drops;
   std::vector<RemovedVersion> removed_versions;
   std::vector<VersionId> degraded_versions;  // Not kProtected. They may have retired since.
@@ -39,6 +46,7 @@ struct ShardEffects {
   void Clear() {
     retired_steps.clear();
     has_new_version = false;
+    acknowledgements.clear();
     drops.clear();
     lost_names.clear();
     removed_versions.clear();

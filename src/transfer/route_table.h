@@ -1,0 +1,106 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "net/rpc.h"
+#include "transfer/bulk_transfer.h"
+#include "transfer/link_scheduler.h"
+
+namespace rostrum {
+
+// The pause between two trials, which grows with each failure.
+struct TrialBackoff {
+  Duration duration{};
+  TimePoint end_time;
+};
+
+// What a node has learned about the paths from one source.
+struct SourceHistory {
+  uint64_t connection_count = 2;  // The second covers the retransmission timeouts of the first.
+  std::optional<double> connection_bytes_per_second;
+  Duration min_round_trip_time{};
+  TimePoint last_failure_time;        // Of a direct connection that was silent or refused.
+  std::vector<NodeId> relays;         // Those whose detours won.
+  std::optional<SlowPath> slow_path;  // The evidence of the wins. It outlasts the relays.
+  TimePoint last_win_time;
+  uint32_t win_count = 0;
+  TrialBackoff backoff;
+  TrialBackoff known_path_backoff;
+  TimePoint expiry_time;
+};
+
+// Remembers routes from one transfer to the next, and decides when a transfer may try a detour.
+// Use it on the data plane's loop.
+class RouteTable {
+ public:
+  enum class TrialReason : uint8_t {
+    kSilence,        // The source has not answered, so the direct path may be cut.
+    kHeadroom,       // This node's link has carried much more than it does now.
+    kKnownSlowPath,  // It is as slow as when a detour last won, and has none now.
+    kProbe,          // Either the link is full, or every path that it has used was slow.
+  };
+
+  struct Trial {
+    TrialReason reason = TrialReason::kSilence;
+    NodeId source{};
+    double connection_bytes_per_second = 0;  // These two describe the direct path.
+    uint64_t connection_count = 0;
+    Duration remaining_time{};
+    bool has_detour = false;
+    uint64_t byte_count = 0;  // What the trial carries through each relay.
+  };
+
+  RouteTable(Rpc& rpc, const TransferTunables& tunables, const LinkScheduler& uplink,
+             const LinkScheduler& downlink);
+
+  void SetRelayLister(BulkTransfer::RelayLister list_relays) {
+    list_relays_ = std::move(list_relays);
+  }
+  bool CanUseDetours() const { return list_relays_ && tunables_.max_detour_count > 0; }
+
+  // The reference stays valid. The history starts again after `route_lifetime` without a call.
+  SourceHistory& GetHistory(NodeId source);
+  std::vector<SlowPath> ListSlowPaths() const;
+
+  // True if a detour from `source` has lately won against about this rate of a direct connection.
+  bool IsKnownSlowPath(NodeId source, double connection_bytes_per_second);
+
+  // Returns a reason if `trial` may start now. It ignores `trial.reason`.
+  std::optional<TrialReason> FindTrialReason(const Trial& trial);
+  // The trial runs until the result is destroyed.
+  std::shared_ptr<void> RegisterTrial() const { return trial_registration_; }
+  // Returns up to `max_count` relays that answer, the least busy first. Returns none if their
+  // answers show that a detour would not help.
+  Task<std::vector<NodeId>> ChooseRelays(Trial trial, size_t max_count,
+                                         std::vector<NodeId> excluded_nodes, Duration timeout);
+
+  void RecordFailedTrial(NodeId source, TrialReason reason, uint64_t relayed_bytes);
+  void RecordWinningDetour(NodeId relay, const SlowPath& evidence);
+  void ForgetDetour(const Route& route, double direct_bytes_per_second);
+
+ private:
+  bool HasRecentWin() const;
+  void ExtendBackoff(TrialBackoff& backoff, Duration min_duration) const;
+  void RefillTrialBudget();
+
+  Rpc& rpc_;
+  EventLoop& loop_;
+  const TransferTunables& tunables_;
+  const LinkScheduler& uplink_;
+  const LinkScheduler& downlink_;
+  BulkTransfer::RelayLister list_relays_;
+  std::map<NodeId, SourceHistory> histories_;  // At most one entry per node of the map.
+  const std::shared_ptr<void> trial_registration_ = std::make_shared<bool>();
+  TrialBackoff headroom_backoff_;  // This node's link may have become slower.
+  TrialBackoff probe_backoff_;
+  std::optional<TimePoint> last_win_time_;
+  double trial_budget_bytes_;
+  uint64_t budgeted_bytes_ = 0;  // The received bytes that the budget accounts for.
+  RpcHandlers handlers_;
+};
+
+}  // namespace rostrum
