@@ -17,6 +17,9 @@ On separate machines, the worst hand-off during a repair was between two nodes t
 The result is one gossip record per node, not a field of the map: it must spread without the controller, whose leader may be the slow node. Raft is unchanged. Its leader already yields to the first
 voter of the placement, so each member reorders that list from the records.
 
+In `bench campaign --fault throttled-node` on a saturated machine, `status` named the node after 1.1 and 1.4 s, and never before. That misses the aim of one second: two late heartbeats and two tests take at least 0.75 s. A period that nearly divides the heartbeat
+interval adds over a second, and one that divides it exactly may never trigger a test. A lower trigger would run self-tests all the time on a host with many nodes.
+
 A congested link moves leaderships but is not reported as a fault, because a healthy consumer's link is full in every burst.
 
 ## Leaderships and ranks
@@ -29,4 +32,4 @@ the controller samples 64 nodes for a replacement.
 ## A cut path during a long poll
 
 Shortening the poll to 400 ms would multiply every subscription's requests by ten. Instead a node pings a leader only while none of its calls to it has been answered for 200 ms, once for all of them. Simulated, a long poll
-behind a cut or a 2 s delay is answered within 0.5 s. Before, its first resend came after 4.8 s.
+behind a cut or a 2 s delay is answered within 0.5 s. Before, its first resend came after 4.8 s. With `--fault cut-from-leader` on a saturated machine, the worst hand-off fell from 3.5 and 2.2 s to 0.92 and 0.89 s in alternating runs, against a limit of 0.8 s; two other runs took 1.7 and 2.0 s.

@@ -84,4 +84,4 @@ of an empty stream took 12 to 22 ms.
 `get_run` took the stream's lock and synchronized every shard, although each training rank calls it per batch. The home shard's record alone is not enough: a run that it has committed may not have reached the shard of
 the caller's next put, and neither may its rollback. So the leader remembers the last revision that every shard has confirmed, and answers after a read barrier if that has the current run and rollback. Otherwise
 the callers wait for one synchronization together. With 16 shards on 8 nodes of a loaded machine, in three alternating runs, a call took 1.7 to 2.5 ms before and 0.10 to 0.14 ms after; eight threads made
-590 to 670 and 15,400 to 19,800 calls per second.
+590 to 670 (1,500 at a lower load) and 15,400 to 19,800 calls per second.

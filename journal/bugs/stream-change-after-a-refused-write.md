@@ -9,4 +9,4 @@ confirmed without another attempt, so the saved table looked current, and a `rec
 
 **Cost.** One refused write per stream change while the directory is full.
 
-**Test.** `test_recover_after_a_change_that_follows_a_refused_write`.
+**Test.** `StreamTableSaverTest`.

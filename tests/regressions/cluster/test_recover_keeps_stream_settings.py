@@ -1,7 +1,6 @@
 """A recovery from logs that all lack a stream change retires nothing that the change retains."""
 
 import threading
-import time
 
 import pytest
 
@@ -132,22 +131,6 @@ def test_recover_with_unshared_space_directories_keeps_the_protection(create_clu
     )
     stream = client.get_stream("frame")
     assert (stream.durability, stream.tolerated_failures) == ("disk", 1)
-
-
-def test_recover_after_a_change_that_follows_a_refused_write(create_cluster, fault_library):
-    """The new leader's first write has the epoch of the saved table, and so does not outdate it."""
-    cluster = start_with_fault_library(create_cluster, fault_library)
-    time.sleep(2)  # The controller records the shards' voters in further epochs.
-    cluster.connect().create_stream("other")
-    for node in cluster.nodes[1:]:
-        node.fault_file.write_text("full")
-    client = stop_survivor(cluster)
-    if cluster.nodes[0].read_log().count("leading the controller") > 0:
-        cluster.wait_until(
-            lambda: any("cannot save the stream" in node.read_log() for node in cluster.nodes)
-        )
-    client.update_stream("frame", add_groups=["archive"])
-    check_added_group_retains_a_version(recover_from_survivor(cluster))
 
 
 def test_recover_after_a_change_that_the_space_directory_refused(create_cluster, fault_library):

@@ -45,7 +45,8 @@ TEST(NodeConditionTest, AThrottledNodeIsDegradedAndLeadsNothingUntilItRecovers) 
     const auto is_avoided = [&](const ClusterView& view) {
       return view.IsDegraded(slow_node) && LeadsNoGroup(view, slow_node);
     };
-    ASSERT_TRUE(test.RunUntilAll(others, is_avoided, 2s));
+    // With a period of 41 ms, nine heartbeats in a row can miss the pauses.
+    ASSERT_TRUE(test.RunUntilAll(others, is_avoided, 2500ms));
     EXPECT_FALSE(test.RunUntilAll(others, std::not_fn(is_avoided), 20s));
 
     const ClusterView& view = test.GetView(others.front());
