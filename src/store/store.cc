@@ -117,6 +117,10 @@ class TieredStore final : public Store {
     if (copy && !copy->is_cache) table_.SetMissingReplicaCount(*copy, count);
   }
 
+  bool LacksReplicas(const Copy& copy) const override {
+    return static_cast<const StoredCopy&>(copy).missing_replica_count > 0;
+  }
+
   void SetReservedDiskBytes(uint64_t byte_count) override {
     spiller_.set_reserved_disk_bytes(byte_count);
     space_.SetReusableBytes(byte_count);

@@ -131,6 +131,7 @@ class Store {
   virtual void SetUsableShares(const UsableShares& shares) = 0;
   // See CopyOptions. It ignores an object of which the store has no replica.
   virtual void SetMissingReplicaCount(ObjectId object, uint32_t count) = 0;
+  virtual bool LacksReplicas(const Copy& copy) const = 0;  // True if that count is not 0.
   // Spill leaves `byte_count` bytes of the disk free.
   virtual void SetReservedDiskBytes(uint64_t byte_count) = 0;
   // The replicas of streams that pass `is_durable`, which may be null, need capacity on the disk.
