@@ -128,6 +128,7 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
       .on_unsupported_format = on_failure_,
       .use_huge_pages = options_.use_huge_pages,
       .use_frame_allocator = GetTuningValue("ROSTRUM_FRAME_ALLOCATOR", 0) != 0,
+      .use_partitioned_arena = GetTuningValue("ROSTRUM_PARTITIONED_ARENA", 0) != 0,
       .use_lru_eviction = options_.use_lru_eviction,
       .use_local_spill_only = options_.use_local_spill_only,
       .use_unpaced_spill = options_.use_unpaced_spill};

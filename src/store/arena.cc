@@ -25,8 +25,14 @@ class Arena::Buffer final : public ArenaBuffer {
         allocation_number_(++arena_->allocation_count_),
         size_(object.size),
         chunk_size_(object.chunk_size),
-        is_inline_(object.IsInline()) {}
-  ~Buffer() override { arena_->Free(extents_, is_inline_); }
+        is_inline_(object.IsInline()) {
+    if (size_ <= kMaxSmallObjectBytes) arena_->small_object_bytes_ += size_;
+  }
+
+  ~Buffer() override {
+    if (size_ <= kMaxSmallObjectBytes) arena_->small_object_bytes_ -= size_;
+    arena_->Free(extents_, is_inline_);
+  }
 
   uint64_t GetAllocationNumber() const override { return allocation_number_; }
   const std::vector<Extent>& GetExtents() const override { return extents_; }
@@ -85,6 +91,30 @@ std::shared_ptr<ArenaBuffer> Arena::Allocate(const ObjectDescriptor& object) {
   lock.unlock();
   if (extents.empty()) return nullptr;
   return std::make_shared<Buffer>(shared_from_this(), object, std::move(extents));
+}
+
+uint64_t Arena::GetFragmentedBytes() const {
+  const std::scoped_lock lock(mutex_);
+  return allocator_->GetFragmentedBytes();
+}
+
+void Arena::BeginCompaction() {
+  const std::scoped_lock lock(mutex_);
+  allocator_->BeginCompaction();
+}
+
+std::shared_ptr<ArenaBuffer> Arena::CopyUpwards(const ObjectDescriptor& object,
+                                                const ArenaBuffer& buffer) {
+  std::unique_lock lock(mutex_);
+  const std::optional<Extent> extent =
+      allocator_->AllocateAbove({GetFootprint(object), object.chunk_size, object.IsInline()},
+                                buffer.GetExtents().front().offset);
+  lock.unlock();
+  if (!extent) return nullptr;
+  auto copy = std::make_shared<Buffer>(shared_from_this(), object, std::vector{*extent});
+  for (uint32_t index = 0; index < object.GetChunkCount(); ++index)
+    std::ranges::copy(buffer.GetChunk(index), copy->GetChunk(index).begin());
+  return copy;
 }
 
 uint64_t Arena::GetFootprint(const ObjectDescriptor& object) {

@@ -31,6 +31,16 @@ class Arena : public std::enable_shared_from_this<Arena> {
   // Unless the object is inline, the extents are whole pages.
   std::shared_ptr<ArenaBuffer> Allocate(const ObjectDescriptor& object);
 
+  // See ArenaAllocator.
+  uint64_t GetFragmentedBytes() const;
+  void BeginCompaction();
+  // Returns a buffer at a higher offset with the bytes of `buffer`, which holds the small `object`.
+  // Returns null if there is no space for one.
+  std::shared_ptr<ArenaBuffer> CopyUpwards(const ObjectDescriptor& object,
+                                           const ArenaBuffer& buffer);
+  // Of the objects up to kMaxSmallObjectBytes.
+  uint64_t small_object_bytes() const { return small_object_bytes_; }
+
   // The bytes that Allocate takes for `object`.
   static uint64_t GetFootprint(const ObjectDescriptor& object);
 
@@ -47,6 +57,7 @@ class Arena : public std::enable_shared_from_this<Arena> {
   AlignedMemory memory_;
   FileDescriptor file_;
   std::atomic<uint64_t> allocation_count_ = 0;
+  std::atomic<uint64_t> small_object_bytes_ = 0;
   mutable std::mutex mutex_;
   std::unique_ptr<ArenaAllocator> allocator_;
   std::jthread oom_guard_;

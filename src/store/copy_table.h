@@ -57,6 +57,11 @@ class CopyTable {
   std::vector<StoredCopy*> SampleVictims(std::initializer_list<Residency> residencies,
                                          const CopyFilter& filter);
 
+  // In no order. A copy that leaves is replaced by the last one.
+  const std::vector<StoredCopy*>& GetResidentCopies(Residency residency, bool are_inline) const {
+    return resident_sets_[ToInteger(residency)].copies[are_inline ? 1 : 0];
+  }
+
   Duration EstimateIdleTime(const StoredCopy& copy) const { return policy_(copy, loop_.GetTime()); }
 
   // True if evicting `copy` would not free its RAM.

@@ -24,6 +24,17 @@ std::optional<Extent> RangeAllocator::AllocateFromTop(uint64_t length) {
   return AllocateBestFit(length);
 }
 
+std::optional<Extent> RangeAllocator::FindHighestRange(uint64_t length, uint64_t& cursor) const {
+  constexpr int kMaxProbeCount = 1024;
+  auto range = std::make_reverse_iterator(lengths_by_offset_.lower_bound(cursor));
+  for (int i = 0; i < kMaxProbeCount && range != lengths_by_offset_.rend(); ++i, ++range) {
+    const Extent extent{range->first, range->second};
+    cursor = extent.length >= length ? extent.GetEnd() : extent.offset;
+    if (extent.length >= length) return extent;
+  }
+  return std::nullopt;
+}
+
 std::vector<Extent> RangeAllocator::AllocateScattered(uint64_t length, uint64_t unit) {
   std::vector<Extent> extents;
   for (auto range = lengths_and_offsets_.rbegin(); length > 0; ++range) {
@@ -71,6 +82,7 @@ void RangeAllocator::InsertRange(Extent range) {
   lengths_by_offset_.emplace(range.offset, range.length);
   lengths_and_offsets_.emplace(range.length, range.offset);
   free_bytes_ += range.length;
+  if (range.length < min_large_length_) fragmented_bytes_ += range.length;
 }
 
 Extent RangeAllocator::EraseRange(std::map<uint64_t, uint64_t>::iterator position) {
@@ -78,6 +90,7 @@ Extent RangeAllocator::EraseRange(std::map<uint64_t, uint64_t>::iterator positio
   lengths_by_offset_.erase(position);
   lengths_and_offsets_.erase({range.length, range.offset});
   free_bytes_ -= range.length;
+  if (range.length < min_large_length_) fragmented_bytes_ -= range.length;
   return range;
 }
 

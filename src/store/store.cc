@@ -8,6 +8,7 @@
 #include "base/scope_exit.h"
 #include "base/units.h"
 #include "store/admission.h"
+#include "store/arena_compactor.h"
 #include "store/block_displacement.h"
 #include "store/capacity_manager.h"
 #include "store/copy_verification.h"
@@ -29,6 +30,7 @@ std::shared_ptr<StoredCopy> AsStoredCopy(std::shared_ptr<Copy> copy) {
 }
 
 ArenaAllocatorFactory ChooseAllocator(const StoreOptions& options) {
+  if (options.use_partitioned_arena) return CreatePartitionedAllocator;
   return options.use_frame_allocator ? CreateFrameAllocator : CreateBestFitAllocator;
 }
 
@@ -142,6 +144,7 @@ class TieredStore final : public Store {
     table_.Remove(object);
     // Paced writes would pin the whole copy for seconds, while its removal lowers their rate.
     queue_.CancelSpill(object);
+    arena_compactor_.RequestCheck();
     capacity_changed_.NotifyAll();
   }
 
@@ -406,6 +409,8 @@ class TieredStore final : public Store {
         continue;
       }
       Result<Reservation> reservation = capacity_.Reserve(object, options);
+      // Evictions and released views fragment the arena too.
+      if (object.size > kMaxSmallObjectBytes) arena_compactor_.RequestCheck();
       if (reservation.ok())
         co_return InsertCopy(std::move(object), options, std::move(*reservation));
       const bool may_fit_later = !IsCachePurpose(purpose) || capacity_.MayGainMemory(object);
@@ -494,6 +499,7 @@ class TieredStore final : public Store {
   CopyVerifier verifier_{loop_, table_, space_, disk_, spiller_};
   PackCompactor compactor_{loop_, *this, table_, space_, verifier_};
   DiskMonitor monitor_{loop_, queue_, space_};
+  ArenaCompactor arena_compactor_{loop_, *arena_, table_};
   ReaderPins reader_pins_;
   Notifier capacity_changed_;
   CopyRecovery recovery_;

@@ -82,6 +82,10 @@ struct StoreOptions {
   // objects. It is off because it scatters large objects and wastes more of the arena. It suits a
   // large arena of inline objects with few sizes. See journal/arena-allocator.md.
   bool use_frame_allocator = false;
+  // Confines the objects up to 1 MiB to a quarter of the arena instead of compacting it, so that no
+  // object ever moves. It is off because small objects beyond that quarter go straight to disk, and
+  // large ones cannot use it. It suits a known mix of sizes. See journal/arena-compaction.md.
+  bool use_partitioned_arena = false;
   // Evicts by recency, and not by next use. It is off because it evicts first what a stalled
   // consumer reads first. It suits consumers that skip to the newest versions of a stream with
   // `until_consumed`. See journal/spill-victims.md.
