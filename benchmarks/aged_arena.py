@@ -5,9 +5,8 @@ import random
 import statistics
 import time
 
-from local_space import create_argument_parser, create_local_space
-
 import rostrum
+from local_space import create_argument_parser, create_local_space
 
 SURVIVOR_SHARE = 0.03
 MAX_PENDING_COUNT = 256
@@ -73,7 +72,9 @@ def main() -> None:
         )
         aged = time_handoffs(clients[0], clients[1], data, arguments.count)
     for label, durations in [("fresh", fresh), ("aged", aged)]:
-        print(f"{label:<6} median {statistics.median(durations):7.1f} ms  max {max(durations):7.1f}")
+        print(
+            f"{label:<6} median {statistics.median(durations):7.1f} ms  max {max(durations):7.1f}"
+        )
     ratio = statistics.median(aged) / statistics.median(fresh)
     print(f"ratio {ratio:.2f}; the small puts took {aging_seconds:.1f} s")
 

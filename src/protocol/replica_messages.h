@@ -98,6 +98,13 @@ struct GetIncarnationRequest {
   using Reply = Incarnation;
 };
 
+// Decides how much of its capacity the target of a move may use.
+enum class MoveReason : uint8_t {
+  kRepair,       // The move frees capacity for one.
+  kOverflow,     // The target declines unless its own spill keeps up.
+  kRebalancing,  // The target declines unless it stays well below its limit.
+};
+
 // Has the node copy a committed version in the background and offer the copy to its shard. The
 // reply follows the shard's decision. Used for repair, drain and overflow.
 struct ReplicateVersionRequest {
@@ -107,7 +114,7 @@ struct ReplicateVersionRequest {
   VersionRecord record;
   Durability durability = Durability::kMemory;
   std::optional<ReplicaId> replaces;
-  bool is_overflow = false;                    // The node declines unless its own spill keeps up.
+  MoveReason move_reason = MoveReason::kRepair;  // With `replaces`.
   std::optional<Duration> time_until_overdue;  // The transfer then becomes TrafficClass::kOverdue.
   // Other nodes have refused, so this one may move replicas away.
   bool may_compact = false;

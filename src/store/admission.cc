@@ -53,6 +53,11 @@ bool IsAdmitted(const ResourceRequest& request, const ResourceState& state) {
   if (request.purpose == CopyPurpose::kRestore) {
     return request.size <= state.free && state.used + request.size <= state.limit;
   }
+  if (request.purpose == CopyPurpose::kRebalancing) {
+    return static_cast<double>(state.used + request.size) <=
+               kRebalancedShare * static_cast<double>(state.limit) &&
+           IsPutAdmitted(request, state);
+  }
   if (!IsRepairPurpose(request.purpose)) return IsPutAdmitted(request, state);
   return request.size + GetRepairReserve(request, state) <= state.free;
 }

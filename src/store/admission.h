@@ -24,6 +24,10 @@ constexpr bool IsRepairPurpose(CopyPurpose purpose) {
          purpose == CopyPurpose::kAwaitedRegeneration || purpose == CopyPurpose::kConversion;
 }
 
+// Replicas move from nodes above this share of their limits to nodes that stay below it. It is
+// below the level at which puts stop, so a replica does not move back.
+inline constexpr double kRebalancedShare = 0.75;
+
 // One resource of a node, as a replica of one stream finds it.
 struct ResourceState {
   uint64_t limit = 0;   // Of puts. See protocol/usable_capacity.h.

@@ -48,8 +48,8 @@ Task<> ArenaCompactor::CompactWhileFragmented() {
 Task<> ArenaCompactor::CompactCopies(const std::vector<StoredCopy*>& copies) {
   for (size_t end = copies.size(); end > 0; end = std::min(end, copies.size())) {
     uint64_t moved_bytes = 0;
-    for (size_t count = 0; end > 0 && count < tunables_.max_step_copy_count &&
-                           moved_bytes < tunables_.max_step_bytes;
+    for (size_t count = 0;
+         end > 0 && count < tunables_.max_step_copy_count && moved_bytes < tunables_.max_step_bytes;
          ++count, ++visited_count_) {
       StoredCopy& copy = *copies[--end];
       if (MoveCopy(copy)) moved_bytes += copy.GetDescriptor().size;

@@ -16,7 +16,10 @@ constexpr uint64_t kMinLargeRangeBytes = 64 * kMiB;
 
 class BestFitAllocator final : public ArenaAllocator {
  public:
-  explicit BestFitAllocator(uint64_t capacity) : pages_(std::min(kMinLargeRangeBytes, capacity / 8)) { pages_.Free({0, capacity}); }
+  explicit BestFitAllocator(uint64_t capacity)
+      : pages_(std::min(kMinLargeRangeBytes, capacity / 8)) {
+    pages_.Free({0, capacity});
+  }
 
   std::vector<Extent> Allocate(const AllocationRequest& request) override {
     if (request.is_inline) return AllocateInSlab(request.length);

@@ -7,8 +7,10 @@
 namespace rostrum {
 namespace {
 
-bool IsRepairOrRestore(CopyPurpose purpose) {
-  return IsRepairPurpose(purpose) || purpose == CopyPurpose::kRestore;
+// Such copies can arrive faster than spill writes them, and nobody waits for a single one.
+bool ArrivesInBulk(CopyPurpose purpose) {
+  return IsRepairPurpose(purpose) || purpose == CopyPurpose::kRestore ||
+         purpose == CopyPurpose::kRebalancing;
 }
 
 }  // namespace
@@ -21,12 +23,12 @@ Result<Reservation> CapacityManager::Reserve(const ObjectDescriptor& object,
   if (auto memory = AllocateMemory(object, purpose)) {
     // Longer than a source takes to give up on its stalled disk.
     constexpr Duration kMaxFillTime = std::chrono::seconds(5);
-    if (IsRepairOrRestore(purpose)) fill_deadline_ = loop_.MakeDeadline(kMaxFillTime);
+    if (ArrivesInBulk(purpose)) fill_deadline_ = loop_.MakeDeadline(kMaxFillTime);
     return Reservation{.memory = std::move(memory)};
   }
 
   const bool may_use_disk =
-      (IsPutPurpose(purpose) && purpose != CopyPurpose::kDelivery) || IsRepairOrRestore(purpose);
+      (IsPutPurpose(purpose) && purpose != CopyPurpose::kDelivery) || ArrivesInBulk(purpose);
   if (may_use_disk) {
     space_.RefreshFreeSpace();
     // The allocation alone would exceed the disk limit during a flush.
@@ -76,7 +78,7 @@ bool CapacityManager::ReclaimMemoryFor(const ObjectDescriptor& object) {
 }
 
 bool CapacityManager::ShouldAwaitSpill(const ObjectDescriptor& object, CopyPurpose purpose) {
-  if (!IsRepairOrRestore(purpose) || !PackBatch::IsPackable(object)) return false;
+  if (!ArrivesInBulk(purpose) || !PackBatch::IsPackable(object)) return false;
   // Below this watermark, views of retired versions hold the RAM, and spill is paced or idle.
   // A move to another node frees no RAM until it succeeds, and spill continues meanwhile.
   const uint64_t moving_bytes = table_.GetResidentBytes(Residency::kMoving);

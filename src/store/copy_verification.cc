@@ -77,9 +77,10 @@ Task<Status> CopyVerifier::VerifyTiers(std::shared_ptr<StoredCopy> copy, Verific
   if (!location.block) co_return memory_status;
 
   const bool has_disk_failed = !space_.disk_failure().ok();
-  // A timeout says nothing about the block. A failed disk gives no later answer, so the RAM decides.
+  // A timeout says nothing about the block. A failed disk gives no later answer, so the RAM
+  // decides.
   if (disk_status.code() == ErrorCode::kUnavailable)
-    co_return has_disk_failed && memory && memory_status.ok() ? Status() : disk_status;
+    co_return has_disk_failed&& memory&& memory_status.ok() ? Status() : disk_status;
   const bool is_memory_intact = memory && memory_status.ok();
   // A suspect block keeps its copy in RAM from being evicted, and is read in full by every check.
   // An I/O error on a header alone does not call for that, or a brief outage would reread the disk.

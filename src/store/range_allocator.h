@@ -24,8 +24,8 @@ class RangeAllocator {
   // Takes the end of one of the highest ranges, or else the best fit.
   std::optional<Extent> AllocateFromTop(uint64_t length);
 
-  // Returns the highest range below `cursor` that has `length` bytes, and moves `cursor` to its end.
-  // It skips a bounded number of ranges, so a repetition may still find one.
+  // Returns the highest range below `cursor` that has `length` bytes, and moves `cursor` to its
+  // end. It skips a bounded number of ranges, so a repetition may still find one.
   std::optional<Extent> FindHighestRange(uint64_t length, uint64_t& cursor) const;
 
   // Takes `length` bytes in as few extents as possible, each but the last a multiple of `unit`.

@@ -30,6 +30,7 @@ enum class CopyPurpose : uint8_t {
   kAwaitedRegeneration,  // kRegeneration of a version that a reader waits for.
   kConversion,           // A further replica of a version that its lineage still protects.
   kOverflow,             // A replica that another node has no RAM for.
+  kRebalancing,          // A replica from a node that is full.
   kRead,                 // Cache for a waiting reader.
   kPrefetch,             // Cache for a reader that has not asked yet.
 };

@@ -36,50 +36,64 @@ Task<uint64_t> RetentionAdmission::GetRunReserve(const ObjectDescriptor& object)
     co_return 0;
   }
   const uint64_t required_count = GetRequiredVersionCount(options);
-  auto fetch = FetchRunSummary(std::string(GetStreamName(object.name)));
-  const RunSummary run = co_await fetch;
-  if (run.name_count < 2) co_return 0;
-  const __uint128_t replica_count = __uint128_t{required_count} * (run.name_count - 1) *
+  const std::string stream(GetStreamName(object.name));
+  const uint64_t name_count = co_await FetchNameCount(stream);
+  if (name_count < 2) co_return 0;
+  const __uint128_t replica_count = __uint128_t{required_count} * (name_count - 1) *
                                     view_.map().GetProtection(object.name).replica_count;
   const auto reserved_count = static_cast<uint64_t>(
-      std::min<__uint128_t>(replica_count / run.node_count, kMaxReservedCount));
+      std::min<__uint128_t>(replica_count / CountUpNodes(), kMaxReservedCount));
   if (reserved_count == 0 || HasCapacityFor(object, reserved_count)) co_return 0;
 
   IsNameLaggingRequest request{.name = object.name};
   const Result<NameLag> lag = co_await leaders_.CallShard(request, MakeDeadline());
   if (!lag.ok() || !lag->last_pending_step) co_return 0;
-  const uint64_t mean_count = run.live_version_count / run.name_count;
+  const uint64_t live_version_count = co_await FetchLiveVersionCount(stream);
+  const uint64_t mean_count = live_version_count / name_count;
   const LeadCriteria criteria{std::nullopt, required_count, SubtractSaturating(mean_count, 1),
                               mean_count * 7 / 4 + 1};
   const bool is_ahead = co_await IsNameAhead(leaders_, object.name, criteria, MakeDeadline());
   co_return is_ahead ? reserved_count : 0;
 }
 
-// During a refresh, other puts use the previous summary.
-Task<RetentionAdmission::RunSummary> RetentionAdmission::FetchRunSummary(std::string stream) {
-  if (summaries_.size() > 2 * view_.map().streams.size()) summaries_.clear();
-  RunSummary summary = summaries_[stream];
-  if (!loop_.HasPassed(summary.expiry_time)) co_return summary;
-  summary.expiry_time = loop_.MakeDeadline(view_.settings().failure_timeout / 4);
-  summaries_[stream] = summary;
+bool RetentionAdmission::BeginRefresh(CachedCount& count) const {
+  if (!loop_.HasPassed(count.expiry_time)) return false;
+  count.expiry_time = loop_.MakeDeadline(view_.settings().failure_timeout / 4);
+  return true;
+}
 
-  const GetRunRequest request{.shard = view_.map().GetShard(stream), .stream = stream};
-  const Result<RunState> state = co_await leaders_.Call(request.shard, request, MakeDeadline());
-  if (!state.ok()) co_return summary;
-  summary = {.name_count = state->run.name_count, .expiry_time = summary.expiry_time};
-  if (summary.name_count >= 2) {
-    ShardStatusRequest status_request;
-    const auto replies = co_await leaders_.CallAllShards(status_request, MakeDeadline());
+Task<uint64_t> RetentionAdmission::FetchNameCount(std::string stream) {
+  if (summaries_.size() > 2 * view_.map().streams.size()) summaries_.clear();
+  if (BeginRefresh(summaries_[stream].name_count)) {
+    const GetRunRequest request{.shard = view_.map().GetShard(stream), .stream = stream};
+    const Result<RunState> state = co_await leaders_.Call(request.shard, request, MakeDeadline());
+    if (state.ok()) summaries_[stream].name_count.value = state->run.name_count;
+  }
+  co_return summaries_[stream].name_count.value;
+}
+
+// It asks every shard, so only a put that would take the run's reserve calls it.
+Task<uint64_t> RetentionAdmission::FetchLiveVersionCount(std::string stream) {
+  if (BeginRefresh(summaries_[stream].live_version_count)) {
+    ShardStatusRequest request;
+    const auto replies = co_await leaders_.CallAllShards(request, MakeDeadline());
+    uint64_t version_count = 0;
     for (const Result<ShardStatus>& reply : replies) {
       if (reply.ok() && reply->streams.contains(stream))
-        summary.live_version_count += reply->streams.at(stream).live.version_count;
+        version_count += reply->streams.at(stream).live.version_count;
     }
-    summary.node_count =
+    summaries_[stream].live_version_count.value = version_count;
+  }
+  co_return summaries_[stream].live_version_count.value;
+}
+
+uint64_t RetentionAdmission::CountUpNodes() {
+  if (std::exchange(counted_epoch_, view_.map().epoch) != view_.map().epoch) {
+    up_node_count_ =
         std::max<uint64_t>(1, std::ranges::count(view_.map().nodes | std::views::values,
                                                  NodeState::kUp, &NodeEntry::state));
   }
-  summaries_[stream] = summary;
-  co_return summary;
+  return up_node_count_;
 }
 
 bool RetentionAdmission::HasCapacityFor(const ObjectDescriptor& object,

@@ -25,14 +25,21 @@ class RetentionAdmission {
   Task<uint64_t> GetRunReserve(const ObjectDescriptor& object);
 
  private:
-  struct RunSummary {
-    uint64_t name_count = 0;
-    uint64_t live_version_count = 0;
-    uint64_t node_count = 1;
+  struct CachedCount {
+    uint64_t value = 0;
     TimePoint expiry_time;
   };
 
-  Task<RunSummary> FetchRunSummary(std::string stream);
+  struct RunSummary {
+    CachedCount name_count;
+    CachedCount live_version_count;
+  };
+
+  // Returns true if the caller has to refresh `count`. Other puts use its value meanwhile.
+  bool BeginRefresh(CachedCount& count) const;
+  Task<uint64_t> FetchNameCount(std::string stream);
+  Task<uint64_t> FetchLiveVersionCount(std::string stream);
+  uint64_t CountUpNodes();
   bool HasCapacityFor(const ObjectDescriptor& object, uint64_t reserved_count) const;
   TimePoint MakeDeadline() const;
 
@@ -40,6 +47,8 @@ class RetentionAdmission {
   ClusterView& view_;
   LeaderClient& leaders_;
   Store& store_;
+  Epoch counted_epoch_{};
+  uint64_t up_node_count_ = 1;
   std::map<std::string, RunSummary> summaries_;  // Of declared streams.
 };
 

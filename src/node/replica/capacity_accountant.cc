@@ -29,7 +29,8 @@ CapacityAccountant::CapacityAccountant(Rpc& rpc, ClusterView& view, Store& store
 
 CopyOptions CapacityAccountant::GetCopyOptions(const ReplicateVersionRequest& request) const {
   CopyOptions options(request.is_conversion ? CopyPurpose::kConversion : CopyPurpose::kRepair);
-  if (request.is_overflow) options.purpose = CopyPurpose::kOverflow;
+  if (request.move_reason == MoveReason::kOverflow) options.purpose = CopyPurpose::kOverflow;
+  if (request.move_reason == MoveReason::kRebalancing) options.purpose = CopyPurpose::kRebalancing;
   if (request.record.relies_on_lineage && !AddsReplica(request)) {
     options.missing_replica_count =
         SubtractSaturating(view_.map().GetProtection(request.record.object.name).replica_count,

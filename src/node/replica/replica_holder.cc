@@ -32,8 +32,10 @@ class ReplicaService final : public ReplicaHolder {
         verifier_(loop_, view, leaders, store, claims_, offerer_, quarantine_),
         overflow_(rpc, view, leaders, store, claims_),
         relocator_(loop_, view, store, claims_, overflow_),
+        rebalancer_(loop_, view, store, claims_, overflow_),
         accountant_(rpc, view, store, claims_),
-        receiver_(rpc, view, store, transfer, claims_, verifier_, relocator_, inline_counters),
+        receiver_(rpc, view, store, transfer, claims_, verifier_, relocator_, rebalancer_,
+                  inline_counters),
         flusher_(rpc, view, store, claims_),
         dropper_(rpc, view, claims_, offerer_),
         handlers_(rpc.dispatcher()) {
@@ -271,6 +273,7 @@ class ReplicaService final : public ReplicaHolder {
   ReplicaScrubber scrubber_{loop_, store_, claims_, verifier_, quarantine_};
   ReplicaOverflow overflow_;
   ReplicaRelocator relocator_;
+  ReplicaRebalancer rebalancer_;
   CapacityAccountant accountant_;
   ReplicaReceiver receiver_;
   ReplicaFlusher flusher_;

@@ -52,7 +52,7 @@ Task<> ReplicaOverflow::StartMoves() {
 
 Task<> ReplicaOverflow::RunMove(std::shared_ptr<Copy> copy) {
   const ScopeExit end_move([&] { store_.EndMove(*copy); });
-  const Status status = co_await MoveReplica(*copy, /*is_overflow=*/true);
+  const Status status = co_await MoveReplica(*copy, MoveReason::kOverflow);
   if (status.ok()) {
     backoff_ = {};
   } else if (status.code() != ErrorCode::kRetired && loop_.HasPassed(retry_time_)) {
@@ -62,7 +62,7 @@ Task<> ReplicaOverflow::RunMove(std::shared_ptr<Copy> copy) {
   move_finished_.NotifyAll();
 }
 
-Task<Status> ReplicaOverflow::MoveReplica(const Copy& copy, bool is_overflow) {
+Task<Status> ReplicaOverflow::MoveReplica(const Copy& copy, MoveReason reason) {
   const ObjectDescriptor& object = copy.GetDescriptor();
   const ReplicaId replica = claims_.Find(object.id)->claim.id;
   // The id also finds a retired version that lineage pins.
@@ -93,7 +93,7 @@ Task<Status> ReplicaOverflow::MoveReplica(const Copy& copy, bool is_overflow) {
            (exclusion == excluded_until_.end() || loop_.HasPassed(exclusion->second));
   };
   ReplicateVersionRequest request{*record, view_.map().GetProtection(object.name).durability,
-                                  replica, is_overflow};
+                                  replica, reason};
   const Duration timeout = failure_timeout * (1 + object.size / (32 * kMiB));
   for (size_t attempt = 0; attempt < kMaxTargetCount; ++attempt) {
     const std::optional<NodeId> target =

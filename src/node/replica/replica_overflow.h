@@ -16,15 +16,16 @@ class ReplicaOverflow {
   ReplicaOverflow(Rpc& rpc, ClusterView& view, LeaderClient& leaders, Store& store,
                   ReplicaClaims& claims);
 
-  // Moves the listed replica `copy` to another node, which admits it as overflow or as repair.
-  Task<Status> MoveReplica(const Copy& copy, bool is_overflow);
+  // Moves `copy`, which IsMovable, to another node.
+  Task<Status> MoveReplica(const Copy& copy, MoveReason reason);
+  bool IsMovable(const Copy& copy);
+  // For how long a node that has declined a move gets no other.
+  Duration GetExclusionTime() const;
 
  private:
   Task<> StartMoves();
   Task<> RunMove(std::shared_ptr<Copy> copy);
   Task<Status> AwaitDrop(ObjectId object, ReplicaId replica);
-  Duration GetExclusionTime() const;
-  bool IsMovable(const Copy& copy);
 
   EventLoop& loop_;
   Rpc& rpc_;

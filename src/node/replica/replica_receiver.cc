@@ -30,7 +30,8 @@ struct ReplicaReceiver::Lease {
 
 ReplicaReceiver::ReplicaReceiver(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
                                  ReplicaClaims& claims, ReplicaVerifier& verifier,
-                                 ReplicaRelocator& relocator, TransferCounters& inline_counters)
+                                 ReplicaRelocator& relocator, ReplicaRebalancer& rebalancer,
+                                 TransferCounters& inline_counters)
     : loop_(rpc.loop()),
       rpc_(rpc),
       view_(view),
@@ -39,6 +40,7 @@ ReplicaReceiver::ReplicaReceiver(Rpc& rpc, ClusterView& view, Store& store, Bulk
       claims_(claims),
       verifier_(verifier),
       relocator_(relocator),
+      rebalancer_(rebalancer),
       inline_counters_(inline_counters),
       handlers_(rpc.dispatcher()) {
   handlers_.Register(this, &ReplicaReceiver::HandleStoreReplica);
@@ -66,7 +68,10 @@ Task<Result<std::shared_ptr<Copy>>> ReplicaReceiver::CreateCopy(ObjectDescriptor
                       ? store_.CreateInlineCopy(object, std::move(inline_data), options, now)
                       : store_.CreateCopy(object, options, now);
   Result<std::shared_ptr<Copy>> copy = co_await creation;
-  if (copy.code() == ErrorCode::kBackpressure) relocator_.HandleRefusedPut(object, options);
+  if (copy.code() == ErrorCode::kBackpressure) {
+    relocator_.HandleRefusedPut(object, options);
+    if (!store_.HasCapacityFor(object, options)) rebalancer_.HandleRefusedPut();
+  }
   co_return copy;
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cluster/domain_balance.h"
+#include "node/replica/replica_rebalancer.h"
 #include "node/replica/replica_relocator.h"
 #include "node/replica/replica_verifier.h"
 #include "protocol/put_progress_messages.h"
@@ -17,7 +18,7 @@ class ReplicaReceiver {
  public:
   ReplicaReceiver(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
                   ReplicaClaims& claims, ReplicaVerifier& verifier, ReplicaRelocator& relocator,
-                  TransferCounters& inline_counters);
+                  ReplicaRebalancer& rebalancer, TransferCounters& inline_counters);
   ~ReplicaReceiver();
 
   // See ReplicaHolder.
@@ -56,6 +57,7 @@ class ReplicaReceiver {
   ReplicaClaims& claims_;
   ReplicaVerifier& verifier_;
   ReplicaRelocator& relocator_;
+  ReplicaRebalancer& rebalancer_;
   TransferCounters& inline_counters_;
   std::list<const Lease*> fetching_leases_;
   boost::unordered_flat_map<ObjectId, std::shared_ptr<Lease>> leases_;

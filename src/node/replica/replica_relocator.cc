@@ -39,7 +39,7 @@ Task<Status> ReplicaRelocator::AttemptWithDiskSpace(const ReplicateVersionReques
   if (!store_.FindCopy(object.id)) {
     ROSTRUM_CO_RETURN_IF_ERROR(store_.AdmitReplica(object, options));
   }
-  if (request.is_overflow) co_return co_await attempt();
+  if (request.move_reason == MoveReason::kOverflow) co_return co_await attempt();
   if (request.durability != Durability::kDisk) {
     // An admitted replica needs the disk only if the free RAM is fragmented or pinned.
     const Status status = co_await attempt();
@@ -154,7 +154,7 @@ Task<Status> ReplicaRelocator::MoveToAnotherNode(std::shared_ptr<Copy> replica) 
     reservation = ReserveDiskSpace(*block_bytes);
   }
   if (claims_.Find(replica->GetDescriptor().id) == nullptr) co_return Status();
-  co_return co_await overflow_.MoveReplica(*replica, /*is_overflow=*/false);
+  co_return co_await overflow_.MoveReplica(*replica, MoveReason::kRepair);
 }
 
 // Returns a random one, weighted by size: large ones need few moves, but only smaller ones may fit.

@@ -72,10 +72,9 @@ Task<Status> ReplicaVerifier::AssessCopy(ObjectId object, VerificationScope scop
         has_disk_failed || store_.DependsOnFailingDisk(*copy) ? kOnFailingDisk : kIntact;
     // A stalled disk is slow, not corrupt, so a copy that counts goes on counting while it is
     // replaced. Only a version with lineage has no other source, and must be regenerated instead.
-    const bool is_only_slow = status.code() == ErrorCode::kUnavailable &&
-                              replica->claim.condition != kUnreadable &&
-                              replica->claim.id.incarnation == view_.local_incarnation() &&
-                              !store_.LacksReplicas(*copy);
+    const bool is_only_slow =
+        status.code() == ErrorCode::kUnavailable && replica->claim.condition != kUnreadable &&
+        replica->claim.id.incarnation == view_.local_incarnation() && !store_.LacksReplicas(*copy);
     if (status.ok() || is_only_slow) {
       quarantine_.RecordCondition(*replica, readable_condition, Status());
     } else {

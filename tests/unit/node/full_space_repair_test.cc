@@ -200,6 +200,37 @@ TEST_P(FullSpaceRepairTest, RestartedNodeRestoresTheReplicasOfADeadOne) {
   EXPECT_EQ(CountUnrepairedVersions(), 0);
 }
 
+TEST_P(FullSpaceRepairTest, SpaceReachesItsUsableCapacityAfterANodeHasReturnedEmpty) {
+  StartSpace(3, 256 * kKiB, /*disk_bytes=*/kMiB);
+  const Version usable_count =
+      3 * GetStreamLimit(GetHost(0).process->store->GetCapacityUsage().limit_bytes) / 2 /
+      kSmallBytes;
+  Version version_count = 0;
+  for (; version_count < usable_count * 3 / 4; ++version_count)
+    ASSERT_TRUE(TryPut("snapshot/0", kSmallBytes));
+  space_->CrashNode(GetHost(2));
+  ASSERT_EQ(CountUnrepairedVersions(), 0);
+  ASSERT_FALSE(TryPut("snapshot/0", kSmallBytes));
+
+  RestartWithoutCopies(GetHost(2));
+  loop_.RunFor(60s);
+  version_count += PutUntilRefused("snapshot/0", kSmallBytes);
+  EXPECT_GE(version_count, usable_count * 9 / 10);
+  EXPECT_LE(version_count, usable_count);
+  ExpectReadable("snapshot/0", version_count);
+
+  const auto count_received_bytes = [&] {
+    uint64_t byte_count = 0;
+    for (SimulatedHost& host : space_->hosts())
+      byte_count += host.process->node->GetUsage().received_bytes;
+    return byte_count;
+  };
+  loop_.RunFor(60s);
+  const uint64_t received_bytes = count_received_bytes();
+  loop_.RunFor(5min);
+  EXPECT_EQ(count_received_bytes(), received_bytes) << "replicas keep moving";
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FullSpaceRepairTest, testing::Range(1, 4));
 
 }  // namespace

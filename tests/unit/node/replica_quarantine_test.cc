@@ -20,29 +20,55 @@ class ReplicaQuarantineTest : public ReplicaFixture {
   const ObjectDescriptor object_ = MakeTestObject(1, 9 * kMiB);  // Larger than the arena.
 };
 
-TEST_F(ReplicaQuarantineTest, CopyOutlastsReadErrorsOrAHangAndGetsANewClaim) {
-  using Conditions = SimulatedDisk::Conditions;
+TEST_F(ReplicaQuarantineTest, CopyOutlastsReadErrorsAndGetsANewClaim) {
   CommitVersion(kFirst, object_);
-  for (const auto fault : {&Conditions::fails_reads, &Conditions::is_hung}) {
-    offers_.clear();
-    GetDisk(kFirst).conditions.*fault = true;
-    loop_.RunFor(seconds(20));
-    ASSERT_EQ(offers_.size(), 1);
-    EXPECT_EQ(offers_[0].claim.condition, CopyCondition::kUnreadable);
-    EXPECT_EQ(Call(kFirst, ProbeCopiesRequest{{object_.id}})->size(), 1);
-    loop_.RunFor(minutes(10));
-    EXPECT_THAT(*Call(kFirst, ProbeCopiesRequest{{object_.id}}), IsEmpty());
-    EXPECT_EQ(
-        Call(kFirst, ProbeCopiesRequest{{object_.id}, /*includes_unreadable_copies=*/true})->size(),
-        1);
+  offers_.clear();
+  GetDisk(kFirst).conditions.fails_reads = true;
+  loop_.RunFor(seconds(20));
+  ASSERT_EQ(offers_.size(), 1);
+  EXPECT_EQ(offers_[0].claim.condition, CopyCondition::kUnreadable);
+  EXPECT_EQ(Call(kFirst, ProbeCopiesRequest{{object_.id}})->size(), 1);
+  loop_.RunFor(minutes(10));
+  EXPECT_THAT(*Call(kFirst, ProbeCopiesRequest{{object_.id}}), IsEmpty());
+  EXPECT_EQ(
+      Call(kFirst, ProbeCopiesRequest{{object_.id}, /*includes_unreadable_copies=*/true})->size(),
+      1);
 
-    GetDisk(kFirst).conditions = {};
-    loop_.RunFor(seconds(5));
-    ASSERT_EQ(offers_.size(), 2);
-    EXPECT_EQ(offers_[1].claim.condition, CopyCondition::kIntact);
-    EXPECT_GT(offers_[1].claim.id, offers_[0].claim.id);
-    EXPECT_TRUE(IsReadable(kFirst));
-  }
+  GetDisk(kFirst).conditions = {};
+  loop_.RunFor(seconds(5));
+  ASSERT_EQ(offers_.size(), 2);
+  EXPECT_EQ(offers_[1].claim.condition, CopyCondition::kIntact);
+  EXPECT_GT(offers_[1].claim.id, offers_[0].claim.id);
+  EXPECT_TRUE(IsReadable(kFirst));
+}
+
+TEST_F(ReplicaQuarantineTest, CopyOnAHungDiskIsReplacedButNeverQuarantined) {
+  CommitVersion(kFirst, object_);
+  offers_.clear();
+  GetDisk(kFirst).conditions.is_hung = true;
+  loop_.RunFor(seconds(20));
+  ASSERT_EQ(offers_.size(), 1);
+  EXPECT_EQ(offers_[0].claim.condition, CopyCondition::kOnFailingDisk);
+  loop_.RunFor(minutes(10));
+  EXPECT_EQ(offers_.size(), 1);
+  EXPECT_EQ(Call(kFirst, ProbeCopiesRequest{{object_.id}})->size(), 1);
+
+  GetDisk(kFirst).conditions = {};
+  loop_.RunFor(seconds(5));
+  ASSERT_EQ(offers_.size(), 2);
+  EXPECT_EQ(offers_[1].claim.condition, CopyCondition::kIntact);
+  EXPECT_GT(offers_[1].claim.id, offers_[0].claim.id);
+  EXPECT_TRUE(IsReadable(kFirst));
+}
+
+TEST_F(ReplicaQuarantineTest, OnlyCopyOfAVersionWithLineageDoesNotWaitForAHungDisk) {
+  CommitVersion(kFirst, object_);
+  GetProcess(kFirst).store->SetMissingReplicaCount(object_.id, 1);
+  offers_.clear();
+  GetDisk(kFirst).conditions.is_hung = true;
+  loop_.RunFor(seconds(20));
+  ASSERT_EQ(offers_.size(), 1);
+  EXPECT_EQ(offers_[0].claim.condition, CopyCondition::kUnreadable);
 }
 
 TEST_F(ReplicaQuarantineTest, CopyWhoseHeaderCannotBeWrittenIsVerifiedAtOnce) {

@@ -13,7 +13,8 @@ class ArenaCompactorTest : public StoreFixture, public testing::WithParamInterfa
   static constexpr uint64_t kRamBytes = 64 * kMiB;
 
   // Leaves a random sixteenth of the small objects that have filled most of the arena.
-  ObjectList AgeArena(uint64_t byte_count, const std::function<void(const ObjectList&)>& before_removal = {}) {
+  ObjectList AgeArena(uint64_t byte_count,
+                      const std::function<void(const ObjectList&)>& before_removal = {}) {
     options_.ram_bytes = kRamBytes;
     options_.disk_bytes = 4 * kRamBytes;
     RestartStore();

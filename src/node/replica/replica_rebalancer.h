@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "node/replica/replica_overflow.h"
+
+namespace rostrum {
+
+struct RebalancingTunables {
+  size_t max_move_count = 4;  // At a time.
+  // After this many failed moves in a row, no other node seems to have capacity.
+  size_t max_failure_count = 16;
+  // The next attempt then waits for a change of the map, or for a refusal and this many timeouts.
+  int retry_failure_timeout_count = 4;
+
+  bool IsValid() const {
+    return max_move_count > 0 && max_failure_count > 0 && retry_failure_timeout_count > 0;
+  }
+};
+
+// Moves replicas from a full node to nodes that are well below their limits. Repair fills the
+// survivors of a failure, and a put needs capacity in several domains. So a domain that returned
+// empty would otherwise stay empty, and the space would refuse puts below its usable capacity.
+class ReplicaRebalancer {
+ public:
+  ReplicaRebalancer(EventLoop& loop, ClusterView& view, Store& store, ReplicaClaims& claims,
+                    ReplicaOverflow& overflow, RebalancingTunables tunables = {});
+
+  // Call it after the store has refused a put's copy.
+  void HandleRefusedPut();
+
+ private:
+  Task<> FollowMap();
+  Task<> RunPass();
+  Task<Status> MoveReplicas();  // Always succeeds.
+  // True if this node holds more than `share` of its limit of bytes or of copies.
+  bool ExceedsShare(double share) const;
+
+  EventLoop& loop_;
+  ClusterView& view_;
+  Store& store_;
+  ReplicaClaims& claims_;
+  ReplicaOverflow& overflow_;
+  const RebalancingTunables tunables_;
+  std::vector<ObjectId> candidates_;
+  size_t failure_count_ = 0;
+  TimePoint retry_time_;
+  TaskGroup pass_;
+  TaskGroup map_follower_;
+};
+
+}  // namespace rostrum
