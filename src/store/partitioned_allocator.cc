@@ -1,4 +1,4 @@
-#include "store/aligned_memory.h"
+#include "base/memory_advice.h"
 #include "store/arena_allocator.h"
 
 namespace rostrum {
