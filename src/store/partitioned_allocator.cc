@@ -1,5 +1,5 @@
-#include "base/memory_advice.h"
 #include "store/arena_allocator.h"
+#include "store/shared_memory.h"
 
 namespace rostrum {
 namespace {
