@@ -56,8 +56,12 @@ Task<Status> ReplicaVerifier::AssessCopy(ObjectId object, VerificationScope scop
   const std::shared_ptr<Copy> copy = store_.FindCopy(object);
   if (!copy || !copy->GetChecksum())
     co_return Status(ErrorCode::kNotFound, "the node has no complete copy");
-  const Status status = co_await store_.VerifyCopy(copy, scope);
-  const bool has_disk_failed = !store_.GetDiskMonitor().failure().ok();
+  Status status = co_await store_.VerifyCopy(copy, scope);
+  const Status& disk_failure = store_.GetDiskMonitor().failure();
+  const bool has_disk_failed = !disk_failure.ok();
+  // A check of a header that is not written yet does not ask the disk.
+  if (status.ok() && disk_failure.code() == ErrorCode::kUnavailable && !copy->PinMemory())
+    status = disk_failure;
   const bool is_inconclusive = status.code() == ErrorCode::kUnavailable && !has_disk_failed;
   if (is_inconclusive || store_.FindCopy(object) != copy) co_return status;
 

@@ -44,6 +44,7 @@ TEST_F(ReplicaQuarantineTest, CopyOutlastsReadErrorsAndGetsANewClaim) {
 
 TEST_F(ReplicaQuarantineTest, CopyOnAHungDiskIsReplacedButNeverQuarantined) {
   CommitVersion(kFirst, object_);
+  loop_.RunFor(seconds(1));
   offers_.clear();
   GetDisk(kFirst).conditions.is_hung = true;
   loop_.RunFor(seconds(20));
