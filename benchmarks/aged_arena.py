@@ -1,12 +1,13 @@
 """Times large hand-offs in a fresh arena, and again after small objects have aged it."""
 
+import json
 import os
 import random
 import statistics
 import time
 
 import rostrum
-from local_space import create_argument_parser, create_local_space
+from local_space import LocalSpace, create_argument_parser, create_local_space
 
 SURVIVOR_SHARE = 0.03
 MAX_PENDING_COUNT = 256
@@ -49,12 +50,18 @@ def age_arenas(clients: list[rostrum.Client], byte_count: int, max_size: int) ->
     return duration
 
 
+def sum_written_bytes(space: LocalSpace) -> int:
+    status = json.loads(space.run_command("status", "--json"))
+    return sum(node["disk_written_bytes"] for node in status["nodes"])
+
+
 def main() -> None:
     parser = create_argument_parser(__doc__)
     parser.set_defaults(nodes=3, racks=3)
-    parser.add_argument("--ram", type=int, default=800_000_000)
+    # One large object and the survivors stay below the half of the arena at which spill starts.
+    parser.add_argument("--ram", type=int, default=680_000_000)
     parser.add_argument("--size", type=int, default=300_000_000)
-    parser.add_argument("--max-small-size", type=int, default=60_000)
+    parser.add_argument("--max-small-size", type=int, default=12_000)
     parser.add_argument("--count", type=int, default=21)
     arguments = parser.parse_args()
     data = os.urandom(arguments.size)
@@ -70,13 +77,15 @@ def main() -> None:
                 node["ram_used_bytes"] < arguments.ram / 10 for node in status["nodes"]
             )
         )
+        written_bytes = sum_written_bytes(space)
         aged = time_handoffs(clients[0], clients[1], data, arguments.count)
+        written_bytes = sum_written_bytes(space) - written_bytes
     for label, durations in [("fresh", fresh), ("aged", aged)]:
         print(
             f"{label:<6} median {statistics.median(durations):7.1f} ms  max {max(durations):7.1f}"
         )
     ratio = statistics.median(aged) / statistics.median(fresh)
-    print(f"ratio {ratio:.2f}; the small puts took {aging_seconds:.1f} s")
+    print(f"ratio {ratio:.2f}; {written_bytes / 1e6:.0f} MB written; aging {aging_seconds:.1f} s")
 
 
 if __name__ == "__main__":

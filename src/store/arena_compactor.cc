@@ -18,7 +18,8 @@ void ArenaCompactor::RequestCheck() {
 }
 
 Task<> ArenaCompactor::CompactWhileFragmented() {
-  // Keeps the passes at a few percent of a core, whatever the large objects do.
+  // Keeps the passes that gain little, as when large objects cause the gaps, at a few percent of a
+  // core.
   constexpr Duration kPausePerCopy = std::chrono::microseconds(10);
   while (std::exchange(is_check_requested_, false)) {
     co_await Sleep(loop_, tunables_.check_interval);
@@ -40,7 +41,8 @@ Task<> ArenaCompactor::CompactWhileFragmented() {
     // What has been freed during the pass counts towards the next one.
     min_fragmented_bytes_ = SubtractSaturating(
         arena_.GetFragmentedBytes(), SubtractSaturating(arena_.GetFreeBytes(), free_bytes));
-    co_await Sleep(loop_, static_cast<int64_t>(visited_count_) * kPausePerCopy);
+    if (min_fragmented_bytes_ > fragmented_bytes / 2)
+      co_await Sleep(loop_, static_cast<int64_t>(visited_count_) * kPausePerCopy);
   }
 }
 
