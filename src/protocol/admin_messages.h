@@ -8,7 +8,9 @@
 
 #include "protocol/cluster_map.h"
 #include "protocol/directory_messages.h"
+#include "protocol/duration_histogram.h"
 #include "protocol/message.h"
+#include "protocol/node_condition.h"
 #include "protocol/shutdown_messages.h"
 
 namespace rostrum {
@@ -46,6 +48,9 @@ struct NodeUsage {
   uint64_t filesystem_id = 0;         // Equal on the nodes that share a filesystem. 0 is unknown.
   uint64_t max_copy_count = 0;
   CapacityUsage capacity;
+  // Of the committed puts that the node has coordinated: all of PutTimings, and its `commit`.
+  DurationHistogram put_times;
+  DurationHistogram commit_times;
 };
 
 struct NodeStatus {
@@ -53,6 +58,7 @@ struct NodeStatus {
   bool is_suspect = false;
   NodeUsage usage;        // Zero if the node did not answer.
   bool is_ready = false;  // The node answered, as a member of an initialized space.
+  NodeCondition condition;
 };
 
 struct GroupSummary {
@@ -87,6 +93,7 @@ struct InitRequest {
 
   uint32_t expected_node_count = 0;
   Duration timeout{};
+  uint32_t planned_node_count = 0;  // Including those that may join later. It sizes the directory.
 };
 
 struct StatusRequest {
