@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "base/shortage.h"
+#include "cluster/placement.h"
 
 namespace rostrum {
 namespace {
@@ -60,7 +61,13 @@ Node::Node(NodeEnvironment environment)
                               .directory_memory_bytes = environment_.directory_memory_bytes,
                               .space_directory_id = environment_.space_directory_id,
                               .log_generation = FindLogGeneration(environment_.raft_host),
-                              .capacity = GetCapacity(environment_.store.GetUsage())})) {}
+                              .capacity = GetCapacity(environment_.store.GetUsage())})) {
+  environment_.transfer.SetRelayLister([this] {
+    std::vector<NodeId> peers = ChoosePeerSet(data_view_.map(), data_view_.local_node());
+    std::erase_if(peers, [this](NodeId peer) { return !data_view_.IsResponsive(peer); });
+    return peers;
+  });
+}
 
 void Node::AcceptSession(std::unique_ptr<SessionChannel> channel) {
   const auto session =
@@ -76,6 +83,9 @@ NodeUsage Node::GetUsage() const {
   usage.hedged_bytes = put_services_.rates.hedged_bytes;
   usage.sent_bytes = bulk_counters.sent_bytes + inline_counters_.sent_bytes;
   usage.received_bytes = bulk_counters.received_bytes + inline_counters_.received_bytes;
+  usage.relayed_bytes = bulk_counters.relayed_bytes;
+  usage.repeated_bytes = bulk_counters.repeated_bytes;
+  usage.slow_paths = environment_.transfer.ListSlowPaths();
   if (usage.disk_error.empty()) usage.disk_error = holder_->DescribeReadErrors();
   usage.has_unreported_copies = holder_->HasUnreportedCopies();
   usage.unknown_copy_count = holder_->CountUnknownCopies();
