@@ -74,6 +74,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## Memory and disk (`store`)
 
 - [One capacity rule instead of reservations](capacity-rule.md)
+- [Compaction against a partition for small objects](arena-compaction.md)
 - [Best-fit ranges against fixed frames](arena-allocator.md)
 - [The arena's pages and allocator](arena-pages.md)
 - [Saturated pairs in a small arena](saturated-arena.md)

@@ -53,3 +53,15 @@ One stream fills 56% of *C* with three racks and 82% with fifty, against 89% of 
 A wrong guess was that repair's wait for spill belonged to the restoration modes. Without it, each small replica gets a file, which takes up to eight times its size.
 
 Random placement strands capacity in unequal racks: racks of 2, 2 and 1 took 87% of their usable capacity, because the single node's last part has no partner.
+
+## Two additions
+
+**Rebalancing.** After a failure and a replacement, the survivors are above their limits and the new domain is empty. A put needs two domains, so three
+racks refused puts at 75% of their usable capacity until versions retired. Full nodes now move replicas to nodes below three quarters of their limits, and the same space
+takes over 90%. That also fills stranded capacity.
+
+**Late ranks.** With `keep_steps` alone, late ranks got half of the last ninth, and six of them deadlocked a small space in about half of the runs. Nothing else can
+drain such a stream, and their puts are bounded, so they may use everything that is still repairable.
+
+Counting no domain as larger than the (2*f* + 1)-th costs capacity if a few are far larger than many others: two nodes of 256 MB beside five of 14 MB take 82 MB of
+replicas before the sixteenth, where a common share would give 125 MB. The simpler formula stays.

@@ -26,7 +26,7 @@ ReplicaBytes SumReplicas(std::span<const ArchiveManifest> streams, uint32_t tole
 }
 
 // The puts that drain a full space can exceed its limits slightly, and repair allows for that.
-bool Fits(uint64_t required, uint64_t limit) { return required <= limit + limit / 15; }
+bool Fits(uint64_t required, uint64_t limit) { return required <= GetRepairableLimit(limit); }
 
 // Returns the `node_capacity` with which a single stream could have put `required`.
 uint64_t ScaleCapacity(uint64_t node_capacity, uint64_t required, uint64_t limit) {

@@ -10,7 +10,8 @@ namespace rostrum {
 // Decides how much of a node's capacity a put's copy may take. The put's coordinator determines it
 // (node/put/local_admission.h), and placement passes it on without reading it.
 struct AdmissionClass {
-  bool is_lagging = false;  // See IsNameLaggingRequest.
+  bool is_lagging = false;     // See IsNameLaggingRequest.
+  bool has_consumers = false;  // With `is_lagging`: its stream has `until_consumed`.
   std::optional<RegenerationOptions> regeneration;
   bool is_restored = false;  // From an archive or a checkpoint.
   // A restored put has been refused. The restore as a whole fits, so it may exceed a node's limit.

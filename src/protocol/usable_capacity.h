@@ -23,6 +23,10 @@ constexpr uint64_t GetNodeCapacityBytes(uint64_t ram_bytes, uint64_t disk_bytes)
 // What the largest streams can fill of the `limit` of puts. The rest lets a full space drain.
 constexpr uint64_t GetStreamLimit(uint64_t limit) { return limit - limit / 9; }
 
+// Above this, the survivors of a failure may be too small. It includes the sixteenth that the
+// `limit` of puts leaves for after the repair.
+constexpr uint64_t GetRepairableLimit(uint64_t limit) { return limit + limit / 15; }
+
 // Returns the fraction of a resource that puts may fill in a failure domain that has
 // `own_capacity`, which is one of `domain_capacities`. Repair then succeeds in any order, whichever
 // `tolerated_failures` domains fail and wherever the replicas are, and leaves a sixteenth free.

@@ -13,6 +13,12 @@ bool IsPutAdmitted(const ResourceRequest& request, const ResourceState& state) {
     const uint64_t tolerance = 2 * std::min(request.size, *request.replaced_size);
     return request.size <= state.free && used_by_puts + request.size <= state.limit + tolerance;
   }
+  if (request.purpose == CopyPurpose::kLateStepPut) {
+    // Nothing else can drain its stream, and `keep_steps` bounds the number of such puts. So it
+    // takes all that repair can do without.
+    return request.size <= state.free &&
+           used_by_puts + request.size <= GetRepairableLimit(state.limit);
+  }
   const bool is_lagging = request.purpose == CopyPurpose::kLaggingPut;
   uint64_t reserve = GetPutReserve(request.granularity, state.stream_used, state.peer_used);
   if (is_lagging) {

@@ -15,7 +15,7 @@ namespace rostrum {
 
 constexpr bool IsPutPurpose(CopyPurpose purpose) {
   return purpose == CopyPurpose::kPut || purpose == CopyPurpose::kDelivery ||
-         purpose == CopyPurpose::kLaggingPut;
+         purpose == CopyPurpose::kLaggingPut || purpose == CopyPurpose::kLateStepPut;
 }
 
 // True if the copy restores protection, and may therefore exceed the limit of puts.

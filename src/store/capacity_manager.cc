@@ -118,12 +118,14 @@ bool CapacityManager::MayGainMemory(const ObjectDescriptor& object) const {
 }
 
 LoadReport CapacityManager::GetLoad() const {
-  const CapacityUsage usage = admission_.GetCapacityUsage();
-  return {
-      .available_ram_bytes = std::min({GetAvailableMemory(), admission_.GetFreeBytes(),
-                                       SubtractSaturating(usage.limit_bytes, usage.used_bytes)}),
-      .available_disk_bytes = space_.GetAvailableBytes(),
-      .incoming_bytes = table_.incoming_bytes()};
+  uint64_t ram_bytes = std::min(GetAvailableMemory(), admission_.GetFreeBytes());
+  // A node that is about to refuse puts is no better target for having free RAM.
+  if (const CapacityUsage usage = admission_.GetCapacityUsage();
+      usage.used_bytes > usage.limit_bytes / 2)
+    ram_bytes = std::min(ram_bytes, SubtractSaturating(usage.limit_bytes, usage.used_bytes));
+  return {.available_ram_bytes = ram_bytes,
+          .available_disk_bytes = space_.GetAvailableBytes(),
+          .incoming_bytes = table_.incoming_bytes()};
 }
 
 }  // namespace rostrum

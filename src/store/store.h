@@ -24,7 +24,8 @@ enum class CopyPurpose : uint8_t {
   // kPut for a name whose consumers have acknowledged every version. They may need this one before
   // they can release any other.
   kLaggingPut,
-  kRestore,  // A replica of a put from an archive or a checkpoint.
+  kLateStepPut,  // kPut of a step whose completion lets `keep_steps` alone retire others.
+  kRestore,      // A replica of a put from an archive or a checkpoint.
   kRepair,
   kRegeneration,         // The recomputed copy of a version that has no replica.
   kAwaitedRegeneration,  // kRegeneration of a version that a reader waits for.

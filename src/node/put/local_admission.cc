@@ -8,6 +8,8 @@ Task<> UpdateAdmissionClass(PutServices& services, const ObjectDescriptor& objec
                             AdmissionClass& admission) {
   if (!services.loop.HasPassed(services.capacity_shortage_end)) {
     admission.is_lagging = co_await services.admission.IsNameLagging(object.name);
+    admission.has_consumers =
+        !services.view.map().GetStream(object.name).options.until_consumed.empty();
     admission.replaced_bytes = co_await services.retention.FindReplacedBytes(object.name);
   }
   admission.run_reserve_count = 0;

@@ -8,6 +8,7 @@ namespace rostrum {
 // Returns how a node admits a put's first copy or standby replica.
 inline CopyOptions GetCopyOptions(const AdmissionClass& admission) {
   CopyOptions options(admission.is_lagging ? CopyPurpose::kLaggingPut : CopyPurpose::kPut);
+  if (admission.is_lagging && !admission.has_consumers) options.purpose = CopyPurpose::kLateStepPut;
   if (admission.is_restored)
     options.purpose = admission.may_exceed_limit ? CopyPurpose::kRepair : CopyPurpose::kRestore;
   if (admission.regeneration) {

@@ -7,7 +7,7 @@ from harness import wait_until
 
 
 def test_checkpoint_while_an_omitted_stream_is_consumed(start_cluster):
-    cluster = start_cluster()
+    cluster = start_cluster(disk="500MB")
     client = cluster.connect()
     client.create_stream("snapshot", until_consumed=["analysis"])
     client.create_stream("reduced", until_consumed=["training"])

@@ -6,9 +6,11 @@ from payloads import MIB, put_payload
 def check_down_succeeds(cluster, has_silent_node):
     for node in cluster.nodes[2:]:
         node.options |= {"ram": "16MB", "disk": "1MB"}  # Too small for the replica.
-    with cluster.start().connect("n0") as client:
-        info = put_payload(client, "data/0", 1, 24 * MIB)
-    assert set(cluster.get_holders(info)) == set(cluster.nodes[:2])
+    spare_node = cluster.start().add_node()  # A put needs three nodes with capacity for it.
+    with cluster.connect("n0") as client:
+        put_payload(client, "data/0", 1, 24 * MIB)
+        cluster.run_cli("drain", spare_node.name)
+        assert set(cluster.get_holders(client.stat("data/0"))) == set(cluster.nodes[:2])
     cluster.nodes[1].kill()
     cluster.nodes[1].wait_for_state("dead")
     if has_silent_node:
