@@ -54,6 +54,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## Subscriptions (`directory/subscription`)
 
 - [Assigning a group's names without an assigner](group-assignment.md)
+- [One assigner, and versions that choose their member](group-assigner.md)
+- [Acknowledgements in batches](batched-acknowledgements.md)
 - [Keeping pollers away from a shard](pollers.md)
 
 ## Runs and checkpoints (`directory/runs`, `archive`)
@@ -120,6 +122,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## Launching (`launch`)
 
 - [Launching and packaging](launching-and-packaging.md)
+- [A portable wheel](portable-wheel.md)
 - [One Slurm step per host, and no srun](slurm-steps.md)
 - [`rostrum run` and its standby](run-supervision.md)
 

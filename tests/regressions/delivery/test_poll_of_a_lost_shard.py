@@ -1,7 +1,5 @@
 """A poll keeps raising LostError while the voter that has returned cannot restore its shard."""
 
-import pytest
-
 import rostrum
 from versions import list_voters
 
@@ -14,7 +12,6 @@ def is_lost(subscription):
     return False
 
 
-@pytest.mark.xfail(reason="a restarted voter does not count as dead", strict=False)
 def test_lost_shard_is_never_idle(start_cluster):
     cluster = start_cluster(9, ram="16MB", shards=1, threads=1)
     controller, shard = list_voters(cluster.get_status())

@@ -1,49 +1,61 @@
-"""New members get a share although one acknowledges each version only when the next arrives."""
+"""A member that needs a name's next version, or never acknowledges one, keeps the name and is named."""
 
-import contextlib
-import time
+import collections
+import itertools
 
 import pytest
 
+NAME_COUNT = 16
+GROUP = "analysis"
 
-def count_active_members(cluster, stream, has_rollbacks=False, timeout=30):
+
+def list_kept_name_problems(cluster):
+    problems = cluster.get_status(check=False)["problems"]
+    return [problem for problem in map(str, problems) if "polls without acknowledging" in problem]
+
+
+@pytest.mark.parametrize("has_rollbacks", [False, True])
+@pytest.mark.parametrize("habit", ["acknowledges_after_the_next", "omits_the_first"])
+def test_names_move_only_once_they_are_acknowledged(start_cluster, habit, has_rollbacks):
+    cluster = start_cluster(3)
     client = cluster.connect()
-    client.create_stream(stream, until_consumed=["analysis"])
-    previous_events, active_indices = {}, set()
+    client.create_stream("data", until_consumed=[GROUP])
+    held_events, receivers, versions = {}, collections.defaultdict(list), itertools.count(1)
+    members = [client.subscribe("data/*", group=GROUP)]
 
-    def run_step(members):
-        for rank in range(16):
-            client.put(f"{stream}/{rank}", bytes(1000))
-        if has_rollbacks:
-            client.retire_after_step(f"{stream}/*", 0)
-        for index, member in enumerate(members):
-            while event := member.poll(0.05):
-                if event.kind == "rollback":
-                    continue
-                active_indices.add(index)
-                key = (index, event.name)
-                event, previous_events[key] = previous_events.get(key), event
-                if event:
-                    event.ack()
+    def handle_event(event):
+        if habit == "acknowledges_after_the_next":
+            held_events[event.name], event = event, held_events.get(event.name)
+        elif event.version == 1:
+            held_events[event.name], event = event, None
+        if event:
+            event.ack()
 
-    with contextlib.ExitStack() as stack:
+    def run_step(handle):
+        """Return the members that have received the step's versions."""
+        version = next(versions)
+        for rank in range(NAME_COUNT):
+            client.put(f"data/{rank}", bytes(1000))
+        if has_rollbacks and handle is handle_event and version % 8 == 0:
+            client.retire_after_step("data/*", 0)
 
-        def add_member():
-            return stack.enter_context(client.subscribe(f"{stream}/*", group="analysis"))
+        def has_delivered_step():
+            for index, member in enumerate(members):
+                while event := member.poll(0.01):
+                    if event.kind != "rollback":
+                        receivers[event.name, event.version].append(index)
+                        handle(event)
+            return len(receivers) == version * NAME_COUNT
 
-        members = [add_member()]
-        run_step(members)
-        members += [add_member() for _ in range(3)]
-        deadline = time.monotonic() + timeout
-        while len(active_indices) < 4 and time.monotonic() < deadline:
-            run_step(members)
-    return len(active_indices)
+        cluster.wait_until(has_delivered_step, description=f"the delivery of step {version}")
+        return {receivers[f"data/{rank}", version][0] for rank in range(NAME_COUNT)}
 
+    run_step(handle_event)
+    members += [client.subscribe("data/*", group=GROUP) for _ in range(3)]
+    cluster.wait_until(lambda: run_step(handle_event) and list_kept_name_problems(cluster))
+    assert set(map(tuple, receivers.values())) == {(0,)}
 
-def test_new_members_receive_a_share(shared_cluster, stream):
-    assert count_active_members(shared_cluster, stream) == 4
-
-
-@pytest.mark.xfail(reason="each rollback restarts the handover", strict=False)
-def test_new_members_receive_a_share_during_rollbacks(shared_cluster, stream):
-    assert count_active_members(shared_cluster, stream, has_rollbacks=True, timeout=18) == 4
+    client.ack_many(held_events.values())
+    cluster.wait_until(lambda: len(run_step(lambda event: event.ack())) == len(members))
+    cluster.wait_until(lambda: not list_kept_name_problems(cluster))
+    assert all(len(indices) == 1 for indices in receivers.values())
