@@ -67,15 +67,18 @@ def test_campaign_delivers_everything_past_a_slow_part(disk_directory, fault):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 @pytest.mark.parametrize(
-    ("options", "min_seconds"),
-    [({"slow_paths": 1}, 0.15), ({"zone_rate": "1MB", "link_spread": 0.5, "drift": "1s"}, 0.08)],
+    "options",
+    [
+        {"slow_paths": 1, "drift": "1s"},  # Each path has at most 4 MB/s.
+        {"zone_rate": "4MB"},  # The second producer is in the other zone.
+    ],
 )
-def test_uneven_network_limits_plain_tcp(disk_directory, options, min_seconds):
-    """Each path has at most 2 MB/s with slow_paths, and each link 10 MB/s otherwise."""
-    options |= {"link_rate": "10MB", "snapshot_size": "1MB", "nodes": 9, "analysis_ranks": 2}
-    arguments = make_campaign_arguments(periods=3, data_dir=disk_directory, **options)
+def test_uneven_network_limits_plain_tcp(disk_directory, options):
+    """The links alone would carry a burst in 0.2 s."""
+    options = options | {"link_rate": "20MB", "nodes": 5, "periods": 3, "data_dir": disk_directory}
+    arguments = make_campaign_arguments(simulation_ranks=2, analysis_ranks=1, **options)
     phases = run_report(*arguments, "--measure-limit")["phases"]
-    assert min(phases[f"plain_tcp_{time}"]["max"] for time in ("before", "after")) > min_seconds
+    assert min(phases[f"plain_tcp_{time}"]["max"] for time in ("before", "after")) > 0.4
     assert len(phases["bursts"]) == 3
 
 
