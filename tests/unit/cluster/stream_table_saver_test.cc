@@ -38,9 +38,9 @@ TEST(StreamTableSaverTest, EachChangeAwaitsItsOwnAttemptAfterARefusedWrite) {
     map.streams["stream" + std::to_string(ToInteger(epoch))] = {};
     view.Update({.map = std::make_shared<ClusterMap>(map),
                  .leaders = {{kControllerGroup, rpc.local_node()}}});
+    const AwaitStreamTableRequest request{epoch};
     const TimePoint deadline = loop.MakeDeadline(std::chrono::milliseconds(100));
-    ASSERT_TRUE(
-        loop.RunTask(rpc.Call(rpc.local_node(), AwaitStreamTableRequest{epoch}, deadline)).ok());
+    ASSERT_TRUE(loop.RunTask(rpc.Call(rpc.local_node(), request, deadline)).ok());
     EXPECT_EQ(directory.refused_epochs.size(), ToInteger(epoch));
     EXPECT_EQ(directory.refused_epochs.back(), epoch);
   }
