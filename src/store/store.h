@@ -24,12 +24,14 @@ enum class CopyPurpose : uint8_t {
   // kPut for a name whose consumers have acknowledged every version. They may need this one before
   // they can release any other.
   kLaggingPut,
-  kRestore,  // A replica of a put from an archive or a checkpoint.
+  kLateStepPut,  // kPut of a step whose completion lets `keep_steps` alone retire others.
+  kRestore,      // A replica of a put from an archive or a checkpoint.
   kRepair,
   kRegeneration,         // The recomputed copy of a version that has no replica.
   kAwaitedRegeneration,  // kRegeneration of a version that a reader waits for.
   kConversion,           // A further replica of a version that its lineage still protects.
   kOverflow,             // A replica that another node has no RAM for.
+  kRebalancing,          // A replica from a node that is full.
   kRead,                 // Cache for a waiting reader.
   kPrefetch,             // Cache for a reader that has not asked yet.
 };
@@ -82,6 +84,10 @@ struct StoreOptions {
   // objects. It is off because it scatters large objects and wastes more of the arena. It suits a
   // large arena of inline objects with few sizes. See journal/arena-allocator.md.
   bool use_frame_allocator = false;
+  // Confines the objects up to 1 MiB to a quarter of the arena instead of compacting it, so that no
+  // object ever moves. It is off because small objects beyond that quarter go straight to disk, and
+  // large ones cannot use it. It suits a known mix of sizes. See journal/arena-compaction.md.
+  bool use_partitioned_arena = false;
   // Evicts by recency, and not by next use. It is off because it evicts first what a stalled
   // consumer reads first. It suits consumers that skip to the newest versions of a stream with
   // `until_consumed`. See journal/spill-victims.md.
@@ -131,6 +137,7 @@ class Store {
   virtual void SetUsableShares(const UsableShares& shares) = 0;
   // See CopyOptions. It ignores an object of which the store has no replica.
   virtual void SetMissingReplicaCount(ObjectId object, uint32_t count) = 0;
+  virtual bool LacksReplicas(const Copy& copy) const = 0;  // True if that count is not 0.
   // Spill leaves `byte_count` bytes of the disk free.
   virtual void SetReservedDiskBytes(uint64_t byte_count) = 0;
   // The replicas of streams that pass `is_durable`, which may be null, need capacity on the disk.

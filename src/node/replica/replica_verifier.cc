@@ -56,8 +56,12 @@ Task<Status> ReplicaVerifier::AssessCopy(ObjectId object, VerificationScope scop
   const std::shared_ptr<Copy> copy = store_.FindCopy(object);
   if (!copy || !copy->GetChecksum())
     co_return Status(ErrorCode::kNotFound, "the node has no complete copy");
-  const Status status = co_await store_.VerifyCopy(copy, scope);
-  const bool has_disk_failed = !store_.GetDiskMonitor().failure().ok();
+  Status status = co_await store_.VerifyCopy(copy, scope);
+  const Status& disk_failure = store_.GetDiskMonitor().failure();
+  const bool has_disk_failed = !disk_failure.ok();
+  // A check of a header that is not written yet does not ask the disk.
+  if (status.ok() && disk_failure.code() == ErrorCode::kUnavailable && !copy->PinMemory())
+    status = disk_failure;
   const bool is_inconclusive = status.code() == ErrorCode::kUnavailable && !has_disk_failed;
   if (is_inconclusive || store_.FindCopy(object) != copy) co_return status;
 
@@ -70,7 +74,16 @@ Task<Status> ReplicaVerifier::AssessCopy(ObjectId object, VerificationScope scop
     // A node whose disk has failed cannot flush the replicas in its RAM either.
     const CopyCondition readable_condition =
         has_disk_failed || store_.DependsOnFailingDisk(*copy) ? kOnFailingDisk : kIntact;
-    quarantine_.RecordCondition(*replica, status.ok() ? readable_condition : kUnreadable, status);
+    // A stalled disk is slow, not corrupt, so a copy that counts goes on counting while it is
+    // replaced. Only a version with lineage has no other source, and must be regenerated instead.
+    const bool is_only_slow =
+        status.code() == ErrorCode::kUnavailable && replica->claim.condition != kUnreadable &&
+        replica->claim.id.incarnation == view_.local_incarnation() && !store_.LacksReplicas(*copy);
+    if (status.ok() || is_only_slow) {
+      quarantine_.RecordCondition(*replica, readable_condition, Status());
+    } else {
+      quarantine_.RecordCondition(*replica, kUnreadable, status);
+    }
   }
   co_return status;
 }
