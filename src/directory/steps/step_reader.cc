@@ -123,6 +123,23 @@ void ListStepVersions(const ShardState& state, std::span<const VersionId> ids, u
   }
 }
 
+// Adds the steps whose versions have all retired, so that a subscription can count them.
+void AddRetiredSteps(const StreamRuns& runs, const ReadStepsRequest& request,
+                     ReadStepsReply& reply) {
+  const int64_t min_step = request.min_step;
+  const int64_t max_step = reply.last_step.value_or(request.max_step);
+  for (auto step = std::ranges::lower_bound(runs.complete_steps, min_step);
+       step != runs.complete_steps.end() && *step <= max_step; ++step) {
+    reply.steps.try_emplace(*step);
+  }
+  if (request.lists_versions || reply.progress.retains_until_consumed) return;
+  // Versions can retire before the run has decided on their step. A scan stops at such a step.
+  for (auto entry = runs.pending_steps.lower_bound(min_step);
+       entry != runs.pending_steps.end() && entry->first <= max_step; ++entry) {
+    if (reply.steps.try_emplace(entry->first).second && entry->first > min_step) break;
+  }
+}
+
 }  // namespace
 
 Revision GetStepGeneration(std::span<const Rollback> rollbacks, int64_t step) {
@@ -162,13 +179,7 @@ ReadStepsReply ReadSteps(const ShardState& state, const ReadStepsRequest& reques
     step = next_step;
   }
 
-  if (!request.is_descending && request.shard == state.map().GetShard(request.stream)) {
-    for (auto complete = std::ranges::lower_bound(runs.complete_steps, request.min_step);
-         complete != runs.complete_steps.end() && *complete <= reply.last_step.value_or(final_step);
-         ++complete) {
-      reply.steps.try_emplace(*complete);
-    }
-  }
+  if (!request.is_descending) AddRetiredSteps(runs, request, reply);
   return reply;
 }
 
