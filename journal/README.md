@@ -118,6 +118,9 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [The caller names the trained batches](explicit-batch-ids.md)
 - [A dataset's cost must not grow with its backlog](dataset-backlog.md)
 - [A client's resident set](client-resident-set.md)
+- [Reading small objects in batches](batched-reads.md)
+- [Selections: the holder verifies and gathers](selections.md)
+- [Steps and global arrays](steps-and-global-arrays.md)
 
 ## Launching (`launch`)
 

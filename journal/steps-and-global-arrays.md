@@ -1,0 +1,37 @@
+# Steps and global arrays
+
+## The geometry is in the object's header
+
+A block's offset and global shape could be in its version's record or in its object's header. They are in the header (format 2):
+
+- A reader needs the header anyway, for the dtype and offsets of plain arrays and of data that older releases wrote.
+- Archives, repair and lineage keep the geometry without knowing of it.
+- A shard's memory does not grow with the number of blocks.
+
+It costs one more request to each holder for each step. Also, the geometry of a lost version is unknown: a box that other blocks cover can
+still be read, but `arrays` and `blocks` raise `LostError`.
+
+## Groups keep no new replicated state
+
+A step is consumed when the group has acknowledged all its versions. Leases of steps, and the partial acknowledgements of a collective
+group, are soft state of the home shard's leader; members send them again to a new leader. If a rank acknowledges a step and exits, and the
+leader then changes before the other ranks have acknowledged it, the step waits for that rank's restart.
+
+## Steps that retire before the run decides on them
+
+`retired_count` first used only the home shard's list of complete steps. With `keep_last`, a step could retire before the home shard had
+learned that it was complete, and was then skipped without being counted (5 of 30 runs of the test). Every shard now reports its complete
+steps and its first pending step without versions, and the scan waits there for the run's decision.
+
+## Measurements
+
+benchmarks/global_arrays.py, 4 nodes on one machine with a load average between 27 and 131; medians of four steps.
+
+| 1.94 GB from 24 cubes to 8 readers | Rostrum | ADIOS2 SST |
+|---|---|---|
+| Slabs, three runs | 0.36, 0.32, 0.35 s | 1.62, 1.49, 1.73 s |
+| Pencils, two runs | 0.22, 0.36 s | 0.98, 1.88 s |
+
+Before [whole chunks were downloaded as they are](selections.md), slabs took 0.73 s, and SST 1.26 s in the same run.
+
+A step of 600 blocks is delivered in 16 to 21 ms (medians of three runs), which misses the target of 10 ms.
