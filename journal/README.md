@@ -54,6 +54,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## Subscriptions (`directory/subscription`)
 
 - [Assigning a group's names without an assigner](group-assignment.md)
+- [One assigner, and versions that choose their member](group-assigner.md)
+- [Acknowledgements in batches](batched-acknowledgements.md)
 - [Keeping pollers away from a shard](pollers.md)
 
 ## Runs and checkpoints (`directory/runs`, `archive`)
@@ -74,6 +76,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## Memory and disk (`store`)
 
 - [One capacity rule instead of reservations](capacity-rule.md)
+- [Compaction against a partition for small objects](arena-compaction.md)
 - [Best-fit ranges against fixed frames](arena-allocator.md)
 - [The arena's pages and allocator](arena-pages.md)
 - [Saturated pairs in a small arena](saturated-arena.md)
@@ -119,6 +122,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 ## Launching (`launch`)
 
 - [Launching and packaging](launching-and-packaging.md)
+- [A portable wheel](portable-wheel.md)
 - [One Slurm step per host, and no srun](slurm-steps.md)
 - [`rostrum run` and its standby](run-supervision.md)
 

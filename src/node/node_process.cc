@@ -128,6 +128,7 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
       .on_unsupported_format = on_failure_,
       .use_huge_pages = options_.use_huge_pages,
       .use_frame_allocator = GetTuningValue("ROSTRUM_FRAME_ALLOCATOR", 0) != 0,
+      .use_partitioned_arena = GetTuningValue("ROSTRUM_PARTITIONED_ARENA", 0) != 0,
       .use_lru_eviction = options_.use_lru_eviction,
       .use_local_spill_only = options_.use_local_spill_only,
       .use_unpaced_spill = options_.use_unpaced_spill};
@@ -135,6 +136,7 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
       Assign(store_, Store::Open(network_->GetRpc(Plane::kData).loop(), store_options)));
   // The node shares its cores with the application.
   const uint32_t default_thread_count = std::clamp(GetUsableCoreCount() / 2, 1U, 16U);
+  ROSTRUM_RETURN_IF_ERROR(TransferTunables().Validate());
   transfer_ = TcpTransfer::Create(
       *network_, *store_,
       {.max_thread_count = options_.thread_count > 0 ? options_.thread_count : default_thread_count,
