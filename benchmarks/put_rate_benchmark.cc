@@ -78,12 +78,17 @@ int main(int argc, char** argv) {
   CLI::App app("Rate of small puts to the stream \"rate\" of a space with nodes n0, n1, ...");
   app.option_defaults()->always_capture_default();
   app.add_option("--space", options.space, "Space directory")->required();
-  app.add_option("--nodes", options.node_count, "Nodes that the clients use")->check(CLI::PositiveNumber);
-  app.add_option("--clients", options.client_count, "Clients, with one thread each")->check(CLI::PositiveNumber);
-  app.add_option("--window", options.window_size, "Outstanding puts of each client")->check(CLI::PositiveNumber);
-  app.add_option("--names", options.name_count, "Names that the clients share")->check(CLI::PositiveNumber);
+  app.add_option("--nodes", options.node_count, "Nodes that the clients use")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--clients", options.client_count, "Clients, with one thread each")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--window", options.window_size, "Outstanding puts of each client")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--names", options.name_count, "Names that the clients share")
+      ->check(CLI::PositiveNumber);
   app.add_option("--size", options.object_bytes, "Bytes of each object");
-  app.add_option("--seconds", options.seconds, "Time in which puts begin")->check(CLI::PositiveNumber);
+  app.add_option("--seconds", options.seconds, "Time in which puts begin")
+      ->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   rostrum::MeasureRate(options);
 }

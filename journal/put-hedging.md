@@ -32,6 +32,9 @@ Details that the tests forced:
   trial now needs the object alone to take 0.4 s on those links, and that burst has none.
 - **A budget of three trials and 1/32** cost 5.1 to 5.3% when every link became 8 times slower. Two and 1/64 cost 2.0%, and nothing
   in the next burst.
+- **The receiver times the trial.** The coordinator did at first. Under CPU load, the notice of a finished trial overtook the reply with
+  the reservation and was ignored, so the trial seemed to take the next poll's 100 ms. Its rejection then lowered the reference until the
+  slow link looked full, in 2 of 12 runs on one core. A trial of under 200 ms now at most halves the reference.
 - **A replica that follows its source** is not measured until the source is complete. Otherwise the third replica behind a queued
   consumer looks slow.
 

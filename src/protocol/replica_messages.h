@@ -22,8 +22,9 @@ struct LoadReport {
 struct ReplicaProgress {
   uint64_t received_bytes = 0;
   // These show whether the node's link is full or slow.
-  uint64_t link_bytes = 0;      // Received for any purpose, since the process started.
-  uint32_t transfer_count = 0;  // The copies of puts that it is receiving.
+  uint64_t link_bytes = 0;             // Received for any purpose, since the process started.
+  uint32_t transfer_count = 0;         // The copies of puts that it is receiving.
+  std::optional<Duration> trial_time;  // Of the fetch up to a `chunk_limit`, once that has ended.
 };
 
 struct StoreReplicaReply {

@@ -151,19 +151,22 @@ class PutPlanner {
       if (hedge.mode == TargetMode::kTrial) {
         EvaluateTrial(hedge, *slow_target);
       } else if (hedge.phase == TargetPhase::kReceiving &&
-                 GetRemainingSeconds(hedge) > GetRemainingSeconds(*slow_target)) {
+                 hedge.estimate.elapsed_time > tunables_.min_queue_time &&
+                 static_cast<double>(GetMissingBytes(hedge)) >
+                     hedge.estimate.mean_rate * GetRemainingSeconds(*slow_target)) {
         AddAction(Kind::kRejectHedge, hedge.node);
       }
     }
   }
 
   void EvaluateTrial(const TargetState& hedge, const TargetState& slow_target) {
-    const bool has_ended = hedge.received_bytes >= GetTrialBytes();
+    const bool has_ended = hedge.trial_time.has_value();
+    if (hedge.phase == TargetPhase::kReserving && !hedge.IsSilent(now_)) return;
     if (hedge.IsSilent(now_)) return AddAction(Kind::kRejectHedge, hedge.node);
     if (!has_ended && hedge.estimate.max_rate == TransferEstimate::kUnknownRate) return;
-    // The mean is zero if the first reply already had the chunks, and the trial starts again later.
-    const double rate = has_ended ? hedge.estimate.mean_rate : hedge.estimate.max_rate;
-    if (rate == 0) return AddAction(Kind::kRejectHedge, hedge.node);
+    const double rate = has_ended ? static_cast<double>(GetTrialBytes()) /
+                                        ToSeconds(std::max(*hedge.trial_time, Duration(1)))
+                                  : hedge.estimate.max_rate;
     const bool is_sooner =
         IsMuchSooner(static_cast<double>(GetMissingBytes(hedge)) / rate, slow_target);
     if (!has_ended && is_sooner) return;
@@ -177,7 +180,10 @@ class PutPlanner {
     if (is_accepted) {
       shown_rate = highest_rate;
     } else if (!hedge.estimate.is_receiver_shared) {
-      shown_rate = is_sooner || !state_.local_domain ? highest_rate : sender_rate;
+      // One delay can dominate a short trial, which must not make a slow link look full.
+      const bool is_short = has_ended && *hedge.trial_time < tunables_.min_measurement_time;
+      const double lowest_rate = std::max(sender_rate, is_short ? rates_.reference_rate / 2 : 0);
+      shown_rate = is_sooner || !state_.local_domain ? highest_rate : lowest_rate;
     }
     AddAction(is_accepted ? Kind::kAcceptHedge : Kind::kRejectHedge, hedge.node, shown_rate);
   }

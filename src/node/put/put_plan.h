@@ -33,9 +33,10 @@ struct TargetState {
   TargetPhase phase = TargetPhase::kReserving;
   TargetMode mode = TargetMode::kRunning;
   bool is_for_consumer = false;
-  std::optional<NodeId> source;     // The node from which it prefers to fetch.
-  std::optional<NodeId> slow_node;  // The slow target that this one hedges.
-  bool is_slow = false;             // Its hedge has passed the trial.
+  std::optional<NodeId> source;        // The node from which it prefers to fetch.
+  std::optional<NodeId> slow_node;     // The slow target that this one hedges.
+  std::optional<Duration> trial_time;  // Set once it has fetched the chunks of its trial.
+  bool is_slow = false;                // Its hedge has passed the trial.
   uint64_t received_bytes = 0;
   TimePoint due_time =
       kNoDeadline;  // It is silent without a reservation, message or claim by then.

@@ -102,9 +102,12 @@ Task<> PutTarget::PollUntilClaimed() {
   EventLoop& loop = services_.loop;
   const bool is_inline = request_.object.IsInline();
   while (!claim_ && failure_.ok()) {
-    if (!is_inline) ++services_.rates.transfer_count;
+    const uint32_t transfer_count = is_inline ? 0 : 1;
+    services_.rates.transfer_count += transfer_count;
+    put_.transfer_count += transfer_count;
     const ScopeExit end_poll([&] {
-      if (!is_inline) --services_.rates.transfer_count;
+      services_.rates.transfer_count -= transfer_count;
+      put_.transfer_count -= transfer_count;
     });
     const TimePoint reply_due_time = loop.MakeDeadline(request_.wait_time);
     const TimePoint deadline = loop.MakeDeadline(services_.view.settings().failure_timeout);
@@ -145,6 +148,8 @@ Status PutTarget::RecordReply(const StoreReplicaReply& reply) {
 }
 
 void PutTarget::RecordProgress(const ReplicaProgress& progress) {
+  // A notice has a connection of its own, so it can overtake the reply with the reservation.
+  if (progress.trial_time) state_.trial_time = progress.trial_time;
   if (state_.phase != TargetPhase::kReceiving && state_.phase != TargetPhase::kSyncing) return;
   put_.changed.NotifyAll();
   if (state_.phase == TargetPhase::kSyncing) return;
@@ -165,7 +170,7 @@ void PutTarget::RecordProgress(const ReplicaProgress& progress) {
       .receiver_bytes = progress.link_bytes,
       .sender_bytes = rates.sent_bytes - put_.sent_bytes,
       .receiver_transfer_count = progress.transfer_count,
-      .sender_transfer_count = std::max(rates.transfer_count, 1U) - 1};
+      .sender_transfer_count = rates.transfer_count - put_.transfer_count};
   // A copy that follows its source is as fast as it can be.
   const bool may_advance = IsSourceComplete() && state_.mode != TargetMode::kPaused;
   if (may_advance) rates.RecordRate(meter_.RecordSample(sample, rates));

@@ -18,7 +18,8 @@ struct PutProgress {
   std::optional<NodeId> entry_node;
   bool is_written = false;  // The client has sent the whole object.
   bool has_enough_claims = false;
-  uint64_t sent_bytes = 0;  // This put's part of PutRates::sent_bytes.
+  uint32_t transfer_count = 0;  // This put's part of PutRates::transfer_count.
+  uint64_t sent_bytes = 0;      // This put's part of PutRates::sent_bytes.
   boost::container::small_vector<NodeId, 2> complete_nodes;  // The targets that have every chunk.
 };
 

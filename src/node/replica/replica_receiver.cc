@@ -23,6 +23,7 @@ struct ReplicaReceiver::Lease {
   bool is_for_consumer = false;
   std::vector<NodeId> sources;
   std::optional<uint32_t> chunk_limit;
+  std::optional<Duration> trial_time;
   Status failure;  // Not reported to the coordinator yet.
   Notifier changed;
   TaskGroup filling;
@@ -212,8 +213,10 @@ Task<Status> ReplicaReceiver::FetchChunks(Lease& lease) {
   const ScopeExit erase_entry([&] { fetching_leases_.erase(entry); });
   SendProgress(lease);  // It opens the connection before the chunks fill the link.
   if (reporting_.GetTaskCount() == 0) reporting_.Spawn(ReportProgress());
+  const TimePoint start_time = loop_.GetTime();
   while (true) {
     const Status status = co_await transfer_.Fetch(lease.copy, options);
+    if (status.ok() && lease.chunk_limit) lease.trial_time = loop_.GetTime() - start_time;
     // A connection can time out in the congestion of this node's own link. No other node could
     // replace this copy as the delivery, and the coordinator hedges it if it stays behind.
     if (status.code() != ErrorCode::kUnavailable || !lease.is_for_consumer) co_return status;
@@ -224,7 +227,8 @@ Task<Status> ReplicaReceiver::FetchChunks(Lease& lease) {
 ReplicaProgress ReplicaReceiver::GetProgress(const Lease& lease) const {
   return {.received_bytes = lease.copy->GetReadyBytes(),
           .link_bytes = transfer_.GetCounters().received_bytes,
-          .transfer_count = static_cast<uint32_t>(fetching_leases_.size())};
+          .transfer_count = static_cast<uint32_t>(fetching_leases_.size()),
+          .trial_time = lease.trial_time};
 }
 
 void ReplicaReceiver::SendProgress(const Lease& lease) {

@@ -48,7 +48,7 @@ class PutPlanTest : public testing::Test {
     TargetState& trial = AddTarget(2 * kMiB);
     trial.mode = TargetMode::kTrial;
     trial.slow_node = kFirstNode;
-    trial.estimate.mean_rate = rate;
+    trial.trial_time = FromSeconds(2 * kMiB / rate);
     return trial;
   }
 
@@ -177,9 +177,25 @@ TEST_F(PutPlanTest, FastTrialIsAccepted) {
 
 TEST_F(PutPlanTest, SlowTrialIsRejectedAndLowersTheReferenceRate) {
   AddLaggingTarget(kLinkRate / 10);
-  TargetState& trial = AddFinishedTrial(kLinkRate / 10);
-  ExpectAction({kRejectHedge, kSecondNode, kLinkRate / 5});
+  TargetState& trial = AddFinishedTrial(kLinkRate / 16);
+  ExpectAction({kRejectHedge, kSecondNode, kLinkRate / 16 + kLinkRate / 10});
   trial.estimate.is_receiver_shared = true;
+  ExpectAction({kRejectHedge, kSecondNode});
+}
+
+TEST_F(PutPlanTest, ShortTrialAtMostHalvesTheReferenceRate) {
+  AddLaggingTarget(kLinkRate / 10);
+  AddFinishedTrial(kLinkRate / 8);
+  ExpectAction({kRejectHedge, kSecondNode, kLinkRate / 2});
+}
+
+TEST_F(PutPlanTest, AcceptedHedgeIsRejectedOnlyAfterASecondOfSlowProgress) {
+  AddLaggingTarget(kLinkRate / 10).is_slow = true;
+  TargetState& hedge = AddTarget();
+  hedge.slow_node = kFirstNode;
+  hedge.estimate = {.elapsed_time = 300ms, .mean_rate = kLinkRate / 20};
+  ExpectNoAction();
+  hedge.estimate.elapsed_time = 2s;
   ExpectAction({kRejectHedge, kSecondNode});
 }
 
