@@ -27,6 +27,8 @@ that checksums an arriving object maps it once for each progress notice, so its 
 With huge pages, which the node has from Linux 6.1, only an infrequent copy pays, for zeroing new pages. With 4 KiB pages a large call takes four times as long, which is 0.15 s for each GB. A killed job is worse, so the
 limits are the default, and two variables lift them. Populating before a read was a wrong guess: one thread did what the four copying threads do faster by faulting.
 
+The first version still kept 2 MB for each kept array of a large dict: the unused rest of the copy's last huge page. That block now has small pages.
+
 **What remains.** A small view that has been read keeps its whole huge page resident until the next cleanup of that block.
 
 **Test.** `tests/cluster/test_client_memory.py`.

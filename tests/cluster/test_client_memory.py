@@ -64,7 +64,7 @@ assert writer.data.all() and get_growth() < 120
 del writer
 """,
     "one_array_of_each_dict": """
-for size, count in [(20_000_000, 5), (500_000, 100)]:
+for size, count in [(20_000_000, 8), (500_000, 100)]:
     arrays = {"x": buffer[:size], "id": np.arange(3000), "v": buffer[:size]}
     client.put("data/0", arrays)
     for copy in (True, False):

@@ -121,6 +121,7 @@ def test_training_example_runs_with_the_start_method_of_python_3_14(shared_clust
     """A forkserver worker imports the main module."""
     require_modules("rostrum, torch")
     client = shared_cluster.connect()
+    client.delete_stream("reduced")
     client.create_stream("reduced", until_consumed=["training"])
     for _ in range(4):
         client.put("reduced/0", {"features": np.ones(16, "f4"), "energy": np.ones(1, "f4")})

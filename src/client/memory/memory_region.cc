@@ -119,6 +119,9 @@ Result<MemoryRegion> AllocatePrivateMemory(uint64_t size) {
     Result<MemoryRegion> new_region = ReserveAddressSpace(capacity);
     ROSTRUM_RETURN_IF_ERROR(new_region);
     ROSTRUM_RETURN_IF_ERROR(MapAnonymousPages(new_region->bytes));
+    // A huge page would make the unused rest of the last block resident.
+    const MutableByteView tail = new_region->bytes.subspan(size - size % kHugePageBytes);
+    madvise(tail.data(), tail.size(), MADV_NOHUGEPAGE);
     region = std::make_unique<MemoryRegion>(std::move(*new_region));
   }
   const MutableByteView bytes = region->bytes.first(size);

@@ -48,6 +48,7 @@ class ClientTestCase(unittest.TestCase):
     def setUp(self):
         self.client = rostrum.connect()
         self.name = self._testMethodName
+        self.client.delete_stream(self.name)
 
 
 class TensorTest(ClientTestCase):
