@@ -13,6 +13,12 @@ bool IsPutAdmitted(const ResourceRequest& request, const ResourceState& state) {
     const uint64_t tolerance = 2 * std::min(request.size, *request.replaced_size);
     return request.size <= state.free && used_by_puts + request.size <= state.limit + tolerance;
   }
+  if (request.purpose == CopyPurpose::kLateStepPut) {
+    // Nothing else can drain its stream, and `keep_steps` bounds the number of such puts. So it
+    // takes all that repair can do without.
+    return request.size <= state.free &&
+           used_by_puts + request.size <= GetRepairableLimit(state.limit);
+  }
   const bool is_lagging = request.purpose == CopyPurpose::kLaggingPut;
   uint64_t reserve = GetPutReserve(request.granularity, state.stream_used, state.peer_used);
   if (is_lagging) {
@@ -52,6 +58,11 @@ uint64_t GetPutReserve(uint64_t granularity, uint64_t stream_used, uint64_t peer
 bool IsAdmitted(const ResourceRequest& request, const ResourceState& state) {
   if (request.purpose == CopyPurpose::kRestore) {
     return request.size <= state.free && state.used + request.size <= state.limit;
+  }
+  if (request.purpose == CopyPurpose::kRebalancing) {
+    return static_cast<double>(state.used + request.size) <=
+               kRebalancedShare * static_cast<double>(state.limit) &&
+           IsPutAdmitted(request, state);
   }
   if (!IsRepairPurpose(request.purpose)) return IsPutAdmitted(request, state);
   return request.size + GetRepairReserve(request, state) <= state.free;

@@ -15,7 +15,7 @@ namespace rostrum {
 
 constexpr bool IsPutPurpose(CopyPurpose purpose) {
   return purpose == CopyPurpose::kPut || purpose == CopyPurpose::kDelivery ||
-         purpose == CopyPurpose::kLaggingPut;
+         purpose == CopyPurpose::kLaggingPut || purpose == CopyPurpose::kLateStepPut;
 }
 
 // True if the copy restores protection, and may therefore exceed the limit of puts.
@@ -23,6 +23,10 @@ constexpr bool IsRepairPurpose(CopyPurpose purpose) {
   return purpose == CopyPurpose::kRepair || purpose == CopyPurpose::kRegeneration ||
          purpose == CopyPurpose::kAwaitedRegeneration || purpose == CopyPurpose::kConversion;
 }
+
+// Replicas move from nodes above this share of their limits to nodes that stay below it. It is
+// below the level at which puts stop, so a replica does not move back.
+inline constexpr double kRebalancedShare = 0.75;
 
 // One resource of a node, as a replica of one stream finds it.
 struct ResourceState {

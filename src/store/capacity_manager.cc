@@ -7,8 +7,10 @@
 namespace rostrum {
 namespace {
 
-bool IsRepairOrRestore(CopyPurpose purpose) {
-  return IsRepairPurpose(purpose) || purpose == CopyPurpose::kRestore;
+// Such copies can arrive faster than spill writes them, and nobody waits for a single one.
+bool ArrivesInBulk(CopyPurpose purpose) {
+  return IsRepairPurpose(purpose) || purpose == CopyPurpose::kRestore ||
+         purpose == CopyPurpose::kRebalancing;
 }
 
 }  // namespace
@@ -21,12 +23,12 @@ Result<Reservation> CapacityManager::Reserve(const ObjectDescriptor& object,
   if (auto memory = AllocateMemory(object, purpose)) {
     // Longer than a source takes to give up on its stalled disk.
     constexpr Duration kMaxFillTime = std::chrono::seconds(5);
-    if (IsRepairOrRestore(purpose)) fill_deadline_ = loop_.MakeDeadline(kMaxFillTime);
+    if (ArrivesInBulk(purpose)) fill_deadline_ = loop_.MakeDeadline(kMaxFillTime);
     return Reservation{.memory = std::move(memory)};
   }
 
   const bool may_use_disk =
-      (IsPutPurpose(purpose) && purpose != CopyPurpose::kDelivery) || IsRepairOrRestore(purpose);
+      (IsPutPurpose(purpose) && purpose != CopyPurpose::kDelivery) || ArrivesInBulk(purpose);
   if (may_use_disk) {
     space_.RefreshFreeSpace();
     // The allocation alone would exceed the disk limit during a flush.
@@ -76,7 +78,7 @@ bool CapacityManager::ReclaimMemoryFor(const ObjectDescriptor& object) {
 }
 
 bool CapacityManager::ShouldAwaitSpill(const ObjectDescriptor& object, CopyPurpose purpose) {
-  if (!IsRepairOrRestore(purpose) || !PackBatch::IsPackable(object)) return false;
+  if (!ArrivesInBulk(purpose) || !PackBatch::IsPackable(object)) return false;
   // Below this watermark, views of retired versions hold the RAM, and spill is paced or idle.
   // A move to another node frees no RAM until it succeeds, and spill continues meanwhile.
   const uint64_t moving_bytes = table_.GetResidentBytes(Residency::kMoving);
@@ -116,12 +118,14 @@ bool CapacityManager::MayGainMemory(const ObjectDescriptor& object) const {
 }
 
 LoadReport CapacityManager::GetLoad() const {
-  const CapacityUsage usage = admission_.GetCapacityUsage();
-  return {
-      .available_ram_bytes = std::min({GetAvailableMemory(), admission_.GetFreeBytes(),
-                                       SubtractSaturating(usage.limit_bytes, usage.used_bytes)}),
-      .available_disk_bytes = space_.GetAvailableBytes(),
-      .incoming_bytes = table_.incoming_bytes()};
+  uint64_t ram_bytes = std::min(GetAvailableMemory(), admission_.GetFreeBytes());
+  // A node that is about to refuse puts is no better target for having free RAM.
+  if (const CapacityUsage usage = admission_.GetCapacityUsage();
+      usage.used_bytes > usage.limit_bytes / 2)
+    ram_bytes = std::min(ram_bytes, SubtractSaturating(usage.limit_bytes, usage.used_bytes));
+  return {.available_ram_bytes = ram_bytes,
+          .available_disk_bytes = space_.GetAvailableBytes(),
+          .incoming_bytes = table_.incoming_bytes()};
 }
 
 }  // namespace rostrum
