@@ -39,7 +39,8 @@ class HeapTrimmer final : public IdleCleanup {
 
   void RecordRelease(uint64_t size) {
     constexpr uint64_t kMinTrimmedBytes = 16 * kMiB;
-    if ((byte_count_ -= size) + kMinTrimmedBytes < peak_byte_count_) ScheduleCleanup();
+    const uint64_t byte_count = byte_count_ -= size;
+    if (byte_count + kMinTrimmedBytes < peak_byte_count_) ScheduleCleanup();
   }
 
  private:
