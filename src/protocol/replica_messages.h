@@ -22,8 +22,9 @@ struct LoadReport {
 struct ReplicaProgress {
   uint64_t received_bytes = 0;
   // These show whether the node's link is full or slow.
-  uint64_t link_bytes = 0;      // Received for any purpose, since the process started.
-  uint32_t transfer_count = 0;  // The copies of puts that it is receiving.
+  uint64_t link_bytes = 0;             // Received for any purpose, since the process started.
+  uint32_t transfer_count = 0;         // The copies of puts that it is receiving.
+  std::optional<Duration> trial_time;  // Of the fetch up to a `chunk_limit`, once that has ended.
 };
 
 struct StoreReplicaReply {
@@ -98,6 +99,13 @@ struct GetIncarnationRequest {
   using Reply = Incarnation;
 };
 
+// Decides how much of its capacity the target of a move may use.
+enum class MoveReason : uint8_t {
+  kRepair,       // The move frees capacity for one.
+  kOverflow,     // The target declines unless its own spill keeps up.
+  kRebalancing,  // The target declines unless it stays well below its limit.
+};
+
 // Has the node copy a committed version in the background and offer the copy to its shard. The
 // reply follows the shard's decision. Used for repair, drain and overflow.
 struct ReplicateVersionRequest {
@@ -107,7 +115,7 @@ struct ReplicateVersionRequest {
   VersionRecord record;
   Durability durability = Durability::kMemory;
   std::optional<ReplicaId> replaces;
-  bool is_overflow = false;                    // The node declines unless its own spill keeps up.
+  MoveReason move_reason = MoveReason::kRepair;  // With `replaces`.
   std::optional<Duration> time_until_overdue;  // The transfer then becomes TrafficClass::kOverdue.
   // Other nodes have refused, so this one may move replicas away.
   bool may_compact = false;

@@ -39,7 +39,8 @@ class HeapTrimmer final : public IdleCleanup {
 
   void RecordRelease(uint64_t size) {
     constexpr uint64_t kMinTrimmedBytes = 16 * kMiB;
-    if ((byte_count_ -= size) + kMinTrimmedBytes < peak_byte_count_) ScheduleCleanup();
+    const uint64_t byte_count = byte_count_ -= size;
+    if (byte_count + kMinTrimmedBytes < peak_byte_count_) ScheduleCleanup();
   }
 
  private:
@@ -119,6 +120,9 @@ Result<MemoryRegion> AllocatePrivateMemory(uint64_t size) {
     Result<MemoryRegion> new_region = ReserveAddressSpace(capacity);
     ROSTRUM_RETURN_IF_ERROR(new_region);
     ROSTRUM_RETURN_IF_ERROR(MapAnonymousPages(new_region->bytes));
+    // A huge page would make the unused rest of the last block resident.
+    const MutableByteView tail = new_region->bytes.subspan(size - size % kHugePageBytes);
+    madvise(tail.data(), tail.size(), MADV_NOHUGEPAGE);
     region = std::make_unique<MemoryRegion>(std::move(*new_region));
   }
   const MutableByteView bytes = region->bytes.first(size);

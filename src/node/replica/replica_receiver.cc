@@ -23,6 +23,7 @@ struct ReplicaReceiver::Lease {
   bool is_for_consumer = false;
   std::vector<NodeId> sources;
   std::optional<uint32_t> chunk_limit;
+  std::optional<Duration> trial_time;
   Status failure;  // Not reported to the coordinator yet.
   Notifier changed;
   TaskGroup filling;
@@ -30,7 +31,8 @@ struct ReplicaReceiver::Lease {
 
 ReplicaReceiver::ReplicaReceiver(Rpc& rpc, ClusterView& view, Store& store, BulkTransfer& transfer,
                                  ReplicaClaims& claims, ReplicaVerifier& verifier,
-                                 ReplicaRelocator& relocator, TransferCounters& inline_counters)
+                                 ReplicaRelocator& relocator, ReplicaRebalancer& rebalancer,
+                                 TransferCounters& inline_counters)
     : loop_(rpc.loop()),
       rpc_(rpc),
       view_(view),
@@ -39,6 +41,7 @@ ReplicaReceiver::ReplicaReceiver(Rpc& rpc, ClusterView& view, Store& store, Bulk
       claims_(claims),
       verifier_(verifier),
       relocator_(relocator),
+      rebalancer_(rebalancer),
       inline_counters_(inline_counters),
       handlers_(rpc.dispatcher()) {
   handlers_.Register(this, &ReplicaReceiver::HandleStoreReplica);
@@ -66,7 +69,10 @@ Task<Result<std::shared_ptr<Copy>>> ReplicaReceiver::CreateCopy(ObjectDescriptor
                       ? store_.CreateInlineCopy(object, std::move(inline_data), options, now)
                       : store_.CreateCopy(object, options, now);
   Result<std::shared_ptr<Copy>> copy = co_await creation;
-  if (copy.code() == ErrorCode::kBackpressure) relocator_.HandleRefusedPut(object, options);
+  if (copy.code() == ErrorCode::kBackpressure) {
+    relocator_.HandleRefusedPut(object, options);
+    if (!store_.HasCapacityFor(object, options)) rebalancer_.HandleRefusedPut();
+  }
   co_return copy;
 }
 
@@ -207,8 +213,10 @@ Task<Status> ReplicaReceiver::FetchChunks(Lease& lease) {
   const ScopeExit erase_entry([&] { fetching_leases_.erase(entry); });
   SendProgress(lease);  // It opens the connection before the chunks fill the link.
   if (reporting_.GetTaskCount() == 0) reporting_.Spawn(ReportProgress());
+  const TimePoint start_time = loop_.GetTime();
   while (true) {
     const Status status = co_await transfer_.Fetch(lease.copy, options);
+    if (status.ok() && lease.chunk_limit) lease.trial_time = loop_.GetTime() - start_time;
     // A connection can time out in the congestion of this node's own link. No other node could
     // replace this copy as the delivery, and the coordinator hedges it if it stays behind.
     if (status.code() != ErrorCode::kUnavailable || !lease.is_for_consumer) co_return status;
@@ -219,7 +227,8 @@ Task<Status> ReplicaReceiver::FetchChunks(Lease& lease) {
 ReplicaProgress ReplicaReceiver::GetProgress(const Lease& lease) const {
   return {.received_bytes = lease.copy->GetReadyBytes(),
           .link_bytes = transfer_.GetCounters().received_bytes,
-          .transfer_count = static_cast<uint32_t>(fetching_leases_.size())};
+          .transfer_count = static_cast<uint32_t>(fetching_leases_.size()),
+          .trial_time = lease.trial_time};
 }
 
 void ReplicaReceiver::SendProgress(const Lease& lease) {
