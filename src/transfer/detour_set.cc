@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "transfer/link_survey.h"
-
 namespace rostrum {
 namespace {
 
@@ -26,6 +24,7 @@ DetourSet::~DetourSet() {
 }
 
 void DetourSet::AddRememberedDetours(const ReadTarget& direct_target) {
+  if (services_.routes.IsLinkCrowded()) return;
   for (const NodeId relay : services_.routes.GetHistory(direct_target.route.source).relays) {
     if (detours_.size() >= services_.tunables.max_detour_count) return;
     ReadTarget target = direct_target;
@@ -40,11 +39,10 @@ void DetourSet::TryDetours(Duration remaining_time) {
       detours_, [](const Detour& detour) { return detour.stage != Stage::kProven; });
   const uint64_t max_count = services_.tunables.max_detour_count;
   if (IsSearching() || is_trial_running || detours_.size() >= max_count) return;
+  if (services_.routes.IsLinkCrowded()) return;
   std::vector<ReadTarget> targets;
   // On a full link, a connection is silent whenever it loses a packet of its handshake.
-  const LinkScheduler::Load load = services_.downlink.GetLoad();
-  bool is_silent = detours_.empty() && (load.bytes_per_second == 0 ||
-                   load.bytes_per_second < kMaxHeadroomUtilization * load.peak_bytes_per_second);
+  bool is_silent = detours_.empty() && !services_.routes.IsLinkFull();
   for (const FetchPath& path : direct_paths_) {
     if (!path.IsLimitedBySource()) targets.push_back(path.target());
     is_silent &= !path.HasAnswered() && path.busy_time() >= services_.silence_timeout / 2;
@@ -53,7 +51,7 @@ void DetourSet::TryDetours(Duration remaining_time) {
   std::swap(targets.front(), targets[services_.loop.GenerateRandom() % targets.size()]);
 
   if (is_silent && !std::exchange(has_searched_for_bypass_, true))
-    return search_.Spawn(StartTrials(std::move(targets), {}));
+    return search_.Spawn(StartTrials(targets, {.source = targets.front().route.source}));
   targets.resize(1);
   const NodeId source = targets.front().route.source;
   const FetchPath& direct_path = *FindDirectPath(source);
@@ -79,8 +77,10 @@ bool DetourSet::BypassCutPaths(const std::vector<ReadTarget>& targets) {
     detour.path.LimitChunkCount(std::nullopt);
   }
   if (!detours_.empty() || IsSearching()) return true;
-  if (targets.empty() || std::exchange(has_searched_for_bypass_, true)) return false;
-  search_.Spawn(StartTrials(targets, {}));
+  if (targets.empty() || services_.routes.IsLinkCrowded() ||
+      std::exchange(has_searched_for_bypass_, true))
+    return false;
+  search_.Spawn(StartTrials(targets, {.source = targets.front().route.source}));
   return IsSearching();
 }
 
@@ -125,7 +125,8 @@ double DetourSet::GetRequiredSpeedup(const Detour& detour) const {
 // TCP divides a full link unevenly, so a detour can be faster at the expense of other transfers.
 bool DetourSet::IsProbeOfAFullLink(const Detour& detour) const {
   return detour.stage != Stage::kProven && detour.reason == TrialReason::kProbe &&
-         services_.downlink.GetLoad().peak_bytes_per_second < kMinTotalRateGain * detour.previous_link_bytes_per_second;
+         services_.downlink.GetLoad().peak_bytes_per_second <
+             kMinTotalRateGain * detour.previous_link_bytes_per_second;
 }
 
 double DetourSet::GetTotalRate() const {
@@ -202,7 +203,8 @@ void DetourSet::ReviewDetour(Detour& detour) {
   if (path.busy_time() < std::max(detour.probation_end_time, tunables.observation_time)) return;
   if (*speedup < GetRequiredSpeedup(detour)) return DropDetour(detour);
   if (detour.stage == Stage::kProven) return;
-  if (GetTotalRate() < kMinTotalRateGain * detour.previous_bytes_per_second || IsProbeOfAFullLink(detour))
+  if (GetTotalRate() < kMinTotalRateGain * detour.previous_bytes_per_second ||
+      IsProbeOfAFullLink(detour))
     return DropDetour(detour);
   detour.stage = Stage::kProven;
   RememberDetour(detour);

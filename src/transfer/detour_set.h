@@ -50,9 +50,9 @@ class DetourSet {
     Stage stage = Stage::kTrial;
     TrialReason reason = TrialReason::kSilence;
     std::shared_ptr<void> trial_registration;
-    double previous_bytes_per_second = 0;  // Of the fetch, before the trial.
+    double previous_bytes_per_second = 0;       // Of the fetch, before the trial.
     double previous_link_bytes_per_second = 0;  // The peak.
-    Duration probation_end_time{};         // In the path's busy time.
+    Duration probation_end_time{};              // In the path's busy time.
   };
 
   const FetchPath* FindDirectPath(NodeId source) const;
@@ -72,6 +72,7 @@ class DetourSet {
   ChunkQueue& queue_;
   FetchPath::Listener& listener_;
   const std::list<FetchPath>& direct_paths_;
+  const std::shared_ptr<void> registration_ = services_.routes.RegisterTransfer();
   std::list<Detour> detours_;
   std::vector<NodeId> used_relays_;
   bool has_searched_for_bypass_ = false;

@@ -200,10 +200,13 @@ size_t FetchPath::ChooseBatchSize() const {
   // The batches shrink towards the end, so that all connections finish together.
   const size_t connection_count = ChooseConnectionCount();
   // A batch that takes less time than this is not worth its wakeups.
-  const size_t min_count = std::min(static_cast<uint64_t>(rate.value_or(0) * kMinBatchSeconds), kMaxChunkBytes) / GetChunkSize();
+  const size_t min_count =
+      std::min(static_cast<uint64_t>(rate.value_or(0) * kMinBatchSeconds), kMaxChunkBytes) /
+      GetChunkSize();
   const size_t share_count = DivideRoundingUp(queue_.GetUnrequestedCount(),
                                               connection_count == 1 ? 1 : 2 * connection_count);
-  return std::max<size_t>(1, std::min(byte_count / GetChunkSize(), std::max(share_count, min_count)));
+  return std::max<size_t>(1,
+                          std::min(byte_count / GetChunkSize(), std::max(share_count, min_count)));
 }
 
 FetchPath::Connection* FetchPath::FindConnectionWithRoom() {

@@ -66,9 +66,7 @@ bool RouteTable::IsKnownSlowPath(NodeId source, double connection_bytes_per_seco
 
 std::optional<RouteTable::TrialReason> RouteTable::FindTrialReason(const Trial& trial) {
   const NodeId source = trial.source;
-  const LinkScheduler::Load load = downlink_.GetLoad();
-  const bool has_headroom =
-      load.bytes_per_second < kMaxHeadroomUtilization * load.peak_bytes_per_second;
+  const bool has_headroom = !IsLinkFull();
   if (has_headroom && !trial.has_detour &&
       IsKnownSlowPath(source, trial.connection_bytes_per_second) &&
       loop_.HasPassed(GetHistory(source).known_path_backoff.end_time)) {
@@ -101,15 +99,20 @@ Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count
   std::ranges::shuffle(candidates, std::minstd_rand(loop_.GenerateRandom()));
   candidates.resize(std::min(candidates.size(), kSurveyedPeerCount));
   const bool is_silent = trial.reason == TrialReason::kSilence;
-  auto surveying = SurveyLinks(rpc_, is_silent ? std::nullopt : std::optional(trial.source),
-                               std::move(candidates), timeout, tunables_.check_interval);
+  // On a full link, connections go silent from lost packets. A source that answers is not cut off.
+  const bool may_be_congested = is_silent && IsLinkFull();
+  auto surveying = SurveyLinks(
+      rpc_, !is_silent || may_be_congested ? std::optional(trial.source) : std::nullopt,
+      std::move(candidates), timeout, may_be_congested ? timeout : tunables_.check_interval);
   LinkSurvey survey = co_await surveying;
+  if (may_be_congested && survey.source) co_return std::vector<NodeId>();
   survey.reader = DescribeLinks(uplink_, downlink_);
 
   // Without evidence from any node, a probe must be cheap for the time that it may save.
   const bool is_worth_trying =
       survey.HasReaderHeadroom() || (HasRecentWin() && !trial.has_detour) ||
-      (trial.remaining_time >= kLongTransferFactor * tunables_.observation_time && !survey.IsReaderRateConfirmed()) ||
+      (trial.remaining_time >= kLongTransferFactor * tunables_.observation_time &&
+       !survey.IsReaderRateConfirmed()) ||
       trial_budget_bytes_ >= kInitialTrialBudgetBytes + static_cast<double>(2 * trial.byte_count);
   if (!is_silent && (!is_worth_trying || survey.ExplainsRate(trial.connection_bytes_per_second,
                                                              trial.connection_count))) {
@@ -189,6 +192,21 @@ void RouteTable::ForgetDetour(const Route& route, double direct_bytes_per_second
   if (!history.relays.empty() || IsKnownSlowPath(route.source, direct_bytes_per_second)) return;
   history.slow_path.reset();
   history.first_clear_win_time.reset();
+}
+
+bool RouteTable::IsLinkFull() const {
+  const LinkScheduler::Load load = downlink_.GetLoad();
+  return load.connection_count > 0 && load.bytes_per_second > 0 &&
+         load.bytes_per_second >= kMaxHeadroomUtilization * load.peak_bytes_per_second;
+}
+
+bool RouteTable::IsLinkCrowded() const {
+  constexpr int kMinTransferCount = 8;
+  // Such a link loses packets, so its rate varies more.
+  constexpr double kMinUtilization = 0.2;
+  const LinkScheduler::Load load = downlink_.GetLoad();
+  return transfer_registration_.use_count() - 1 >= kMinTransferCount && load.bytes_per_second > 0 &&
+         load.bytes_per_second >= kMinUtilization * load.peak_bytes_per_second;
 }
 
 bool RouteTable::HasRecentWin() const {

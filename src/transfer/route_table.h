@@ -67,6 +67,13 @@ class RouteTable {
   SourceHistory& GetHistory(NodeId source);
   std::vector<SlowPath> ListSlowPaths() const;
 
+  // True if this node receives at about its peak rate.
+  bool IsLinkFull() const;
+  // The transfer counts towards IsLinkCrowded until the result is destroyed.
+  std::shared_ptr<void> RegisterTransfer() const { return transfer_registration_; }
+  // True if so many transfers share this node's link that its own losses make any of them look
+  // slow or cut. Detours would only add connections.
+  bool IsLinkCrowded() const;
   // True if a detour from `source` has lately won against about this rate of a direct connection.
   bool IsKnownSlowPath(NodeId source, double connection_bytes_per_second);
 
@@ -96,6 +103,7 @@ class RouteTable {
   BulkTransfer::RelayLister list_relays_;
   std::map<NodeId, SourceHistory> histories_;  // At most one entry per node of the map.
   const std::shared_ptr<void> trial_registration_ = std::make_shared<bool>();
+  const std::shared_ptr<void> transfer_registration_ = std::make_shared<bool>();
   TrialBackoff headroom_backoff_;  // This node's link may have become slower.
   TrialBackoff probe_backoff_;
   std::optional<TimePoint> last_win_time_;

@@ -190,6 +190,16 @@ TEST_P(ChunkFetcherTest, FullLinksCarryFewExtraBytes) {
   for (const FetcherNode& node : nodes_) EXPECT_TRUE(node.transfer.ListSlowPaths().empty());
 }
 
+TEST_P(ChunkFetcherTest, LossesOnACrowdedLinkStartNoDetour) {
+  plane_.loss_probability = 0.05;
+  std::vector<Future<Outcome>> outcomes;
+  for (uint32_t source = 1; source < kFetcherCount; ++source)
+    outcomes.push_back(StartFetch(kReader, StoreObject({source}), {.sources = {NodeId{source}}}));
+  ASSERT_TRUE(loop_.RunUntil(
+      [&] { return std::ranges::any_of(outcomes, &Future<Outcome>::IsReady); }, 60s));
+  EXPECT_EQ(SumCounter(&TransferCounters::relayed_bytes), 0);
+}
+
 TEST_P(ChunkFetcherTest, ASourceThatWaitsForItsProducerGetsNoDetour) {
   const ObjectDescriptor object = StoreObject({2});
   nodes_[2].transfer.SetLinkRate(kFullRate / 20);
