@@ -60,6 +60,10 @@ consumer twice its link, in 1 MB objects:
 | After a failure on a full link, the source must also ignore a message | 1.51 |
 | No detour while eight transfers share the link | 1.38, 1.12 |
 
+Two side effects showed only with slow paths. Skipping the probe when a peer had reached the same rate let two equally slow consumers
+confirm each other (up to 4.8 s), so that rule was removed. And probes that now failed used up the budget, which left a path 5 times slower
+without a detour (up to 1.9 s in two of three runs). They now leave 2 MiB of it.
+
 ## Background traffic
 
 The old gate gave the background a tenth of the foreground's bytes, whatever the link had to spare. A 25 MB model for 24 producers whose

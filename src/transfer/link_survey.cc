@@ -42,12 +42,6 @@ bool LinkSurvey::HasReaderHeadroom() const {
   return HasHeadroom(reader.received_bytes_per_second, FindPeakRate(*this));
 }
 
-bool LinkSurvey::IsReaderRateConfirmed() const {
-  return !HasReaderHeadroom() && std::ranges::any_of(peers, [this](const auto& peer) {
-    return !HasHeadroom(peer.second.peak_bytes_per_second, reader.received_bytes_per_second);
-  });
-}
-
 bool LinkSurvey::ExplainsRate(double connection_bytes_per_second, uint64_t connection_count) const {
   // A full uplink gives each of its connections about the same rate.
   if (source && source->sending_connection_count >= 2 * connection_count &&

@@ -18,8 +18,6 @@ struct LinkSurvey {
 
   // True if some node has carried much more than the reader's link does now.
   bool HasReaderHeadroom() const;
-  // True if a peer has reached about the reader's rate, and no node much more.
-  bool IsReaderRateConfirmed() const;
   // True if the source's other readers, or a load on every link, explain a transfer's low rate.
   bool ExplainsRate(double connection_bytes_per_second, uint64_t connection_count) const;
 };

@@ -111,8 +111,7 @@ Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count
   // Without evidence from any node, a probe must be cheap for the time that it may save.
   const bool is_worth_trying =
       survey.HasReaderHeadroom() || (HasRecentWin() && !trial.has_detour) ||
-      (trial.remaining_time >= kLongTransferFactor * tunables_.observation_time &&
-       !survey.IsReaderRateConfirmed()) ||
+      trial.remaining_time >= kLongTransferFactor * tunables_.observation_time ||
       trial_budget_bytes_ >= kInitialTrialBudgetBytes + static_cast<double>(2 * trial.byte_count);
   if (!is_silent && (!is_worth_trying || survey.ExplainsRate(trial.connection_bytes_per_second,
                                                              trial.connection_count))) {
@@ -140,8 +139,12 @@ Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count
 
 void RouteTable::RecordFailedTrial(NodeId source, TrialReason reason, uint64_t relayed_bytes) {
   RefillTrialBudget();
+  // Probes have a long backoff, and leave enough of the budget for a trial with a better reason.
+  const double min_budget_bytes = reason == TrialReason::kProbe
+                                      ? std::min(trial_budget_bytes_, kInitialTrialBudgetBytes / 2)
+                                      : -kInitialTrialBudgetBytes;
   trial_budget_bytes_ =
-      std::max(trial_budget_bytes_ - static_cast<double>(relayed_bytes), -kInitialTrialBudgetBytes);
+      std::max(trial_budget_bytes_ - static_cast<double>(relayed_bytes), min_budget_bytes);
   if (reason == TrialReason::kKnownSlowPath)
     return ExtendBackoff(GetHistory(source).known_path_backoff, tunables_.check_interval);
   // The first failure may be due to its relay. After the next, the pause lasts until the link has
