@@ -31,6 +31,7 @@ module rostrum_c_interface
     integer(c_int64_t) :: run
     type(c_sequence) :: sequence
     type(c_ptr) :: pattern
+    integer(c_int64_t) :: delivery_count
   end type
 
   type, bind(c) :: c_stream_options
@@ -64,7 +65,9 @@ module rostrum_c_interface
   type, bind(c) :: c_subscribe_options
     integer(c_int64_t) :: struct_size
     type(c_ptr) :: group
-    integer(c_int64_t) :: start_at_latest, copy, complete_steps
+    integer(c_int64_t) :: start_at_latest, copy, complete_steps, max_in_flight
+    real(c_double) :: ack_timeout
+    integer(c_int64_t) :: max_deliveries
   end type
 
   type, bind(c) :: c_block
@@ -239,6 +242,12 @@ module rostrum_c_interface
     end function
 
     integer(c_int) function rostrum_ack_event(subscription, event, timeout) bind(c)
+      import
+      type(c_ptr), value :: subscription, event
+      real(c_double), value :: timeout
+    end function
+
+    integer(c_int) function rostrum_nack_event(subscription, event, timeout) bind(c)
       import
       type(c_ptr), value :: subscription, event
       real(c_double), value :: timeout

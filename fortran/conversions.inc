@@ -242,6 +242,7 @@
     object%event_kind = int(fields%event_kind)
     object%version = fields%version
     object%last_version = fields%last_version
+    object%delivery_count = fields%delivery_count
     object%sequence%fields = fields%sequence
     object%step = fields%step
     object%size = fields%size

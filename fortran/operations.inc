@@ -242,19 +242,21 @@
     call assign_object(self, copy)
     self%rostrum_info = source%rostrum_info
     self%last_version = source%last_version
+    self%delivery_count = source%delivery_count
     self%sequence = source%sequence
     if (allocated(source%pattern)) self%pattern = source%pattern
   end subroutine
 
   subroutine open_subscription(self, pattern, subscription, status, group, start_at_latest, &
-      timeout, complete_steps)
+      timeout, complete_steps, max_in_flight, ack_timeout, max_deliveries)
     class(rostrum_client), intent(in) :: self
     character(*), intent(in) :: pattern
     type(rostrum_subscription), intent(inout) :: subscription
     integer, intent(out) :: status
     character(*), intent(in), optional :: group
     logical, intent(in), optional :: start_at_latest, complete_steps
-    real(real64), intent(in), optional :: timeout
+    integer(int64), intent(in), optional :: max_in_flight, max_deliveries
+    real(real64), intent(in), optional :: timeout, ack_timeout
     character(kind=c_char), allocatable, target :: pattern_text(:), group_text(:)
     type(c_ptr), target :: patterns(1)
     type(c_subscribe_options) :: options
@@ -263,7 +265,10 @@
     allocate (group_text, source=to_c_text(group))
     patterns(1) = c_loc(pattern_text)
     options = c_subscribe_options(c_sizeof(options), c_loc(group_text), &
-      to_c_flag(start_at_latest), copy=0, complete_steps=to_c_flag(complete_steps))
+      to_c_flag(start_at_latest), copy=0, complete_steps=to_c_flag(complete_steps), &
+      max_in_flight=to_c_integer(max_in_flight), ack_timeout=-1, &
+      max_deliveries=to_c_integer(max_deliveries))
+    if (present(ack_timeout)) options%ack_timeout = ack_timeout
     call close_subscription(subscription)
     status = rostrum_subscribe(self%handle, c_loc(patterns), 1_int64, options, &
       to_c_timeout(timeout), subscription%handle)
@@ -292,6 +297,18 @@
 
     call get_object_handle(event, handle, status)
     if (status == rostrum_ok) status = rostrum_ack_event(self%handle, handle, to_c_timeout(timeout))
+  end subroutine
+
+  subroutine nack_event(self, event, status, timeout)
+    class(rostrum_subscription), intent(in) :: self
+    type(rostrum_object), intent(in) :: event
+    integer, intent(out) :: status
+    real(real64), intent(in), optional :: timeout
+    type(c_ptr) :: handle
+
+    call get_object_handle(event, handle, status)
+    if (status /= rostrum_ok) return
+    status = rostrum_nack_event(self%handle, handle, to_c_timeout(timeout))
   end subroutine
 
   ! The client's flush waits for the acknowledgement, and returns its failure.

@@ -97,7 +97,8 @@ typedef struct rostrum_object {
   rostrum_payload payload; /* Empty after rostrum_stat and in a listing. */
   int64_t run;
   rostrum_sequence sequence; /* Of a data event: the event_sequence for its outputs. */
-  const char* pattern; /* Of a rollback event: unless it is "", only these names are affected. */
+  const char* pattern;    /* Of a rollback event: unless it is "", only these names are affected. */
+  int64_t delivery_count; /* To any member of the group. A lower bound after a failover. */
 } rostrum_object;
 
 typedef struct rostrum_stream_options {
@@ -185,9 +186,13 @@ typedef struct rostrum_subscribe_options {
   int64_t start_at_latest;
   int64_t copy;
   int64_t complete_steps;
+  /* These need a group. They are unlimited if absent, or for `ack_timeout`, if negative. */
+  int64_t max_in_flight;  /* Events that are delivered and not acknowledged. */
+  double ack_timeout;     /* After these seconds, an event is delivered again, to any member. */
+  int64_t max_deliveries; /* After this many without an acknowledgement, a version is parked. */
 } rostrum_subscribe_options;
 #define ROSTRUM_SUBSCRIBE_OPTIONS_INIT \
-  { sizeof(rostrum_subscribe_options), NULL, 0, 1, 0 }
+  { sizeof(rostrum_subscribe_options), NULL, 0, 1, 0, ROSTRUM_NONE, -1.0, ROSTRUM_NONE }
 
 typedef struct rostrum_run_options {
   uint64_t struct_size;
@@ -326,6 +331,10 @@ rostrum_status rostrum_poll_event(rostrum_subscription* subscription, double tim
 int rostrum_has_subscription_ended(const rostrum_subscription* subscription);
 rostrum_status rostrum_ack_event(rostrum_subscription* subscription, const rostrum_object* event,
                                  double timeout);
+/* Has the event delivered again, to any member, followed by its name's later unacknowledged
+ * versions. */
+rostrum_status rostrum_nack_event(rostrum_subscription* subscription, const rostrum_object* event,
+                                  double timeout);
 /* Starts an acknowledgement, which commits in a batch with others. Closing the subscription waits
  * for it, and so does rostrum_flush_puts, which returns its failure. `future` may be NULL. */
 rostrum_status rostrum_ack_event_async(rostrum_subscription* subscription,

@@ -255,6 +255,14 @@ rostrum_status rostrum_ack_event(rostrum_subscription* subscription, const rostr
   });
 }
 
+rostrum_status rostrum_nack_event(rostrum_subscription* subscription, const rostrum_object* event,
+                                  double timeout) {
+  return RunCall([&] {
+    const auto* owned = static_cast<const OwnedObject*>(REQUIRE(event));
+    Unwrap(REQUIRE(subscription)->Nack(owned->event(), ToCallOptions(timeout)));
+  });
+}
+
 rostrum_status rostrum_ack_event_async(rostrum_subscription* subscription,
                                        const rostrum_object* event, double timeout,
                                        rostrum_ack_future** future) {

@@ -155,7 +155,10 @@ SubscribeOptions ToSubscribeOptions(const rostrum_subscribe_options* given) {
   return {.group = ToOptionalText(options.group),
           .start = options.start_at_latest != 0 ? StartPosition::kLatest : StartPosition::kEarliest,
           .copy = options.copy != 0,
-          .complete_steps = options.complete_steps != 0};
+          .complete_steps = options.complete_steps != 0,
+          .max_in_flight = ToOptional<uint32_t>("max_in_flight", options.max_in_flight),
+          .ack_timeout = ToOptionalDuration("ack_timeout", options.ack_timeout),
+          .max_deliveries = ToOptional<uint32_t>("max_deliveries", options.max_deliveries)};
 }
 
 OwnedObject::OwnedObject(const Object& object)
@@ -170,6 +173,7 @@ OwnedObject::OwnedObject(Event event) : rostrum_object{.attributes = ""}, event_
   pattern = event_.pattern.c_str();
   version = event_.version;
   last_version = event_.last_version;
+  delivery_count = event_.delivery_count;
   step = event_.step.value_or(ROSTRUM_NONE);
   if (const std::optional<Sequence>& value = event_.sequence) {
     sequence = {value->source.id, value->source.origin, value->number};

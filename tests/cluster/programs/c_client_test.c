@@ -226,6 +226,28 @@ static void test_batched_acks(rostrum_client* client) {
   EXPECT(unacknowledged_count == 1);
 }
 
+static void test_redelivery(rostrum_client* client) {
+  const rostrum_payload bytes = {.kind = ROSTRUM_BYTES};
+  const char* name = "redelivered";
+  EXPECT_OK(rostrum_put(client, name, &bytes, NULL, kTimeout, NULL));
+  rostrum_subscribe_options options = ROSTRUM_SUBSCRIBE_OPTIONS_INIT;
+  options.group = "group";
+  options.max_in_flight = 1;
+  options.max_deliveries = 2;
+  rostrum_subscription* subscription = NULL;
+  EXPECT_OK(rostrum_subscribe(client, &name, 1, &options, kTimeout, &subscription));
+  rostrum_object* event = NULL;
+  for (int delivery_count = 1; delivery_count <= 2; ++delivery_count) {
+    EXPECT_OK(rostrum_poll_event(subscription, kTimeout, &event));
+    EXPECT(event != NULL && event->delivery_count == delivery_count);
+    EXPECT_OK(rostrum_nack_event(subscription, event, kTimeout));
+    rostrum_free_object(event);
+  }
+  EXPECT_OK(rostrum_poll_event(subscription, 0.3, &event));
+  EXPECT(event == NULL);
+  rostrum_close_subscription(subscription);
+}
+
 /* Element (i, j) of "from_c", which is column-major, is i + 200 * j. */
 static void test_selection(rostrum_client* client) {
   rostrum_range box[] = {{10, 2, 3}, {299, 3, -1}};
@@ -261,6 +283,7 @@ int main(void) {
   test_runs(client);
   test_batches(client);
   test_batched_acks(client);
+  test_redelivery(client);
   test_selection(client);
   EXPECT_OK(rostrum_delete_stream(client, "c", kTimeout));
   EXPECT(signal(SIGINT, SIG_DFL) == SIG_DFL && signal(SIGPIPE, SIG_DFL) == SIG_DFL);

@@ -81,6 +81,17 @@ program fortran_client_test
     call expect_status("get of a consumed version", rostrum_retired)
   end do
 
+  call client%put("fortran_tasks", field, status)
+  call client%subscribe("fortran_tasks", subscription, status, group="a", max_in_flight=1_int64, &
+    ack_timeout=0.5_real64, max_deliveries=5_int64)
+  call subscription%poll(object, status)
+  call subscription%nack(object, status)
+  call expect_status("nack")
+  call subscription%poll(object, status)
+  call expect_true("delivery after nack", object%delivery_count == 2)
+  call subscription%poll(object, status)
+  call expect_true("delivery after ack_timeout", object%delivery_count == 3)
+
   call client%close_stream("fortran", status)
   call client%subscribe(padded_name, subscription, status, group="a")
   call subscription%poll(object, status)
