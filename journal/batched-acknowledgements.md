@@ -15,6 +15,8 @@ One Python member received 29,496 samples of 1 kB a second, and 654 if it called
 | `ack_many`, 1,024 at a time | 22,290 |
 | `ack_async` | 32,144 |
 
+With the [assigner](group-assigner.md), whose nodes track each delivery, and at a load average of 110, the four rates were 32,943, 666, 20,168 and 25,735.
+
 `ack_many` is slower than `ack_async` because the member receives nothing while its batch commits. `ack_async` has no timer: whatever arrives
 during one round trip forms the next batch, so a single call is as fast as `ack`.
 

@@ -43,10 +43,15 @@ must gain half a service time and twice its own time, so those cases stay up to 
 | A member is killed; one run | 0.84 | 0.86 to 1.01 |
 | A member is 43% slower; one run. `status` names it after 9.8 s | 0.84 | 0.82 to 0.99 |
 | 2.5 MB on uneven links, bursts 6 to 14, without detours; two runs | 0.89 | 0.93 to 1.47 at 1.05 times the bytes; 1.5 to 2.7 at 1.21 |
-| The same with detours, the default; two runs | 0.89 | 1.3 to 3.4 and 1.3 to 3.6, at 1.2 times the bytes |
+| The same with detours, the default; four runs | 0.89 | Worst 3.4, 3.6, 4.7 and 5.2, at 1.2 to 1.5 times the bytes |
+| One of 8 members is ten times slower; one run. `status` names it after 2.8 s | 0.6 | 1.62, and 0.62 from the sixth burst after |
+| 80 tasks of 0.1 s on 4 Python members, one ten times slower, until all are done; four runs | 2.6 | 2.70 to 2.75 |
+| A frozen member's version reaches another; three runs | | 0.74 to 0.77 |
 
 The uneven links miss 1.5 times the limit, although they do not grow. Every run with 1.2 times the bytes was slow, on even links too: at 80% load that
 excess fills the consumers' links. Detours cause some of it (even links: 0.80 to 0.99 s without them in one run, 1.4 to 2.3 s with). The rest was not traced.
+With four racks, about a quarter of the versions went to a member in the producer's rack, which takes a second transfer, and one run had a false suspicion.
+The forecast does not price the former: the domain only breaks ties.
 
 ## Decisions
 

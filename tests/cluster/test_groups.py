@@ -38,6 +38,7 @@ def start_member(cluster):
             env=make_environment(cluster.space),
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
+            bufsize=0,  # communicate would miss a line that readline has buffered.
         )
         processes.append(process)
         assert read_task(process) is None

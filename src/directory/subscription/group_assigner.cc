@@ -266,7 +266,8 @@ MemberModel* GroupAssigner::ChoosePlannedMember(const PlanVersionRequest& reques
   if (candidates.empty()) return owner;
 
   // Among those that finish about equally early, prefer few names, and then another domain than the
-  // producer's, where the delivered copy is also the replica.
+  // producer's, where the delivered copy is also the replica. For a late version, the domain comes
+  // first.
   const Candidate earliest = std::ranges::min(candidates, {}, predict_finish);
   max_finish = predict_finish(earliest) + std::max(min_gain, earliest.forecast.GetCost(size) / 2);
   std::erase_if(candidates,
@@ -276,8 +277,9 @@ MemberModel* GroupAssigner::ChoosePlannedMember(const PlanVersionRequest& reques
                           static_cast<double>(EstimateInitialNameRate(request.size)) / 2;
   return std::ranges::min(candidates, {},
                           [&](const Candidate& other) {
-                            return std::tuple(get_load(other) > max_load,
-                                              IsInDomainOf(*other.member, request.producer),
+                            const bool is_near = IsInDomainOf(*other.member, request.producer);
+                            return std::tuple(is_near && owner != nullptr,
+                                              get_load(other) > max_load, is_near,
                                               predict_finish(other));
                           })
       .member;
