@@ -28,7 +28,7 @@ export CCACHE_NOHASHDIR = 1
 
 build: build-deps
 	cmake --preset $(PRESET) --log-level=WARNING
-	cmake --build --preset $(PRESET) --parallel $(JOBS) $(if $(TARGET),--target $(TARGET))
+	cmake --build --preset $(PRESET) --parallel $(JOBS) $(if $(TARGET),--target $(TARGET)) -- -k 0
 
 build-deps:
 	@scripts/install-packages.sh $(BUILD_PACKAGES)
@@ -87,7 +87,7 @@ FUZZ_SECONDS ?= 5
 fuzz: build-deps
 	@scripts/install-packages.sh $(FUZZ_PACKAGES)
 	cmake --preset fuzz --log-level=WARNING
-	cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
+	cmake --build build/fuzz --parallel $(JOBS) --target fuzzers -- -k 0
 	printf '%s\n' build/fuzz/bin/*_fuzzer | xargs -P $(JOBS) -n 1 scripts/fuzz.sh $(FUZZ_SECONDS)
 
 wheel: .venv/requirements-dev.txt

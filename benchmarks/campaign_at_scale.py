@@ -15,6 +15,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import rostrum
 from local_space import (
     LocalSpace,
     Status,
@@ -24,8 +25,6 @@ from local_space import (
     list_rack,
     report_values,
 )
-
-import rostrum
 
 CAMPAIGN_OPTIONS = [
     "--simulation-ranks=600",

@@ -7,9 +7,8 @@ from multiprocessing.queues import SimpleQueue
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
 
-from local_space import create_argument_parser, create_local_space, report_values
-
 import rostrum
+from local_space import create_argument_parser, create_local_space, report_values
 
 ROUND_COUNT = 3
 ROUND_INTERVAL_SECONDS = 2

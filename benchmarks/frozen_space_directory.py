@@ -15,9 +15,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from local_space import LocalSpace, create_argument_parser, report_values
-
 import rostrum
+from local_space import LocalSpace, create_argument_parser, report_values
 
 NAME_COUNT = 16  # Enough for every shard.
 

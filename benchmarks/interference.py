@@ -12,9 +12,9 @@ import threading
 import time
 
 import numpy as np
-from operations import start_space
 
 import rostrum
+from operations import start_space
 
 OBJECT_BYTES = 300_000_000
 KERNEL_ELEMENT_COUNT = 4_000_000

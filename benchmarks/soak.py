@@ -16,6 +16,7 @@ import threading
 import time
 from pathlib import Path
 
+import rostrum
 from control_plane import read_process_status
 from local_space import (
     LocalSpace,
@@ -24,8 +25,6 @@ from local_space import (
     list_dead_nodes,
     list_rack,
 )
-
-import rostrum
 
 NAMES_PER_CLIENT = 16
 PUT_INTERVAL_SECONDS = 0.005
