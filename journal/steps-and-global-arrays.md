@@ -30,7 +30,7 @@ benchmarks/global_arrays.py, 4 nodes on one machine with a load average between 
 | 1.94 GB from 24 cubes to 8 readers | Rostrum | ADIOS2 SST |
 |---|---|---|
 | Slabs, three runs | 0.36, 0.32, 0.35 s | 1.62, 1.49, 1.73 s |
-| Pencils, two runs | 0.22, 0.36 s | 0.98, 1.88 s |
+| Pencils, three runs | 0.22, 0.36, 0.34 s | 0.98, 1.88, 1.44 s |
 
 Before [whole chunks were downloaded as they are](selections.md), slabs took 0.73 s, and SST 1.26 s in the same run.
 
