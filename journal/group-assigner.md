@@ -35,21 +35,23 @@ must gain half a service time and twice its own time, so those cases stay up to 
 
 ## Real processes
 
-`bench campaign` with the same shapes, on a machine with a load average of 70 to 110 on 32 cores. Figures are the last hand-off of each burst, in seconds.
+`bench campaign` with the same shapes, on a machine with a load average of 70 to 140 on 32 cores. Figures are the last hand-off of each burst, in seconds.
 
 | Case | Limit | Measured |
 | --- | --- | --- |
 | 100 kB, no fault; one run | 0.56 | 0.57 to 0.63 from the fourth burst |
 | A member is killed; one run | 0.84 | 0.86 to 1.01 |
 | A member is 43% slower; one run. `status` names it after 9.8 s | 0.84 | 0.82 to 0.99 |
-| 2.5 MB on uneven links, bursts 6 to 14, without detours; two runs | 0.89 | 0.93 to 1.47 at 1.05 times the bytes; 1.5 to 2.7 at 1.21 |
-| The same with detours, the default; four runs | 0.89 | Worst 3.4, 3.6, 4.7 and 5.2, at 1.2 to 1.5 times the bytes |
+| 2.5 MB on uneven links, worst of bursts 6 to 14; six runs | 0.89 | 2.3 to 5.2, at 1.2 to 1.5 times the bytes |
+| The same without detours; four runs | 0.89 | 1.5 to 6.6, at 1.05 to 1.33 times the bytes |
+| The same on even links; two runs, alternating with the balancing shards | 0.80 | 0.93 and 0.99, against 1.97 and 1.68. Two earlier runs had 2.7 |
 | One of 8 members is ten times slower; one run. `status` names it after 2.8 s | 0.6 | 1.62, and 0.62 from the sixth burst after |
 | 80 tasks of 0.1 s on 4 Python members, one ten times slower, until all are done; four runs | 2.6 | 2.70 to 2.75 |
 | A frozen member's version reaches another; three runs | | 0.74 to 0.77 |
 
-The uneven links miss 1.5 times the limit, although they do not grow. Every run with 1.2 times the bytes was slow, on even links too: at 80% load that
-excess fills the consumers' links. Detours cause some of it (even links: 0.80 to 0.99 s without them in one run, 1.4 to 2.3 s with). The rest was not traced.
+The uneven links miss 1.5 times the limit, although they do not grow. The slow runs had about 1.2 times the bytes or more, which at 80% load leaves little to
+catch up with, and the worst began with a put of 3 to 5 s in the first burst, before any rate is known. One pair of runs pointed at detours, but further runs
+without them were as slow. The cause was not traced.
 With four racks, about a quarter of the versions went to a member in the producer's rack, which takes a second transfer, and one run had a false suspicion.
 The forecast does not price the former: the domain only breaks ties.
 
