@@ -212,7 +212,9 @@ void MeasureSubscription(const ShardState& state) {
   const auto loop = EpollLoop::Create();
   const ShardReader reader(state);
   PendingRollbacks pending_rollbacks(**loop, reader, Duration(), [] {});
-  Subscriber subscriber(**loop, reader, pending_rollbacks, {.spec = {.patterns = {"snapshot/*"}}});
+  const FailedDeliveries failures(reader);
+  Subscriber subscriber(**loop, reader, pending_rollbacks, failures,
+                        {.spec = {.patterns = {"snapshot/*"}}});
   Duration longest_time{};
   for (size_t event_count = 0; event_count < state.catalog().names().GetRowCount();) {
     subscriber.AcceptRequest({.credit_bytes = kMiB}, {});

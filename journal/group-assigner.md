@@ -55,6 +55,9 @@ without them were as slow. The cause was not traced.
 With four racks, about a quarter of the versions went to a member in the producer's rack, which takes a second transfer, and one run had a false suspicion.
 The forecast does not price the former: the domain only breaks ties.
 
+On 50 separate machines (300 MB, 120 producers, 40 members), the 90% stayed level at 3.7 to 4.8 s, but 55 to 88 of the 120 names moved in every burst, and
+one member took up to 10 snapshots. The likely cause is that a rate there belongs to a path, and the model attributes it to the member. That is not tuned yet.
+
 ## Decisions
 
 - **The member's node gives names away.** Only it knows which events the client has not received. It discards them and tells the shard, so a move needs no

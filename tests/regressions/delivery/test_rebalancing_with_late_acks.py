@@ -1,4 +1,4 @@
-"""A member that needs a name's next version, or never acknowledges one, keeps the name and is named."""
+"""A member that needs the next version, or omits an acknowledgement, keeps its names."""
 
 import collections
 import itertools
