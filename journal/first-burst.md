@@ -41,3 +41,18 @@ The full-size run saw about 150 false suspicions, but I could not repeat it, so 
 
 A producer that starts after the queue has filled can still suspect the consumer falsely, because no report can reach it in time.
 A longer first timeout would cost every real failure the same delay, so I made that case cheap instead.
+
+## Result
+
+`rostrum bench campaign` with 24 producers, 6 consumers, 33 nodes in 33 racks, 2.5 MB objects and 12.5 MB/s links, whose limit is 0.8 s. Other
+work kept the machine's load average at 90 to 145 on 32 cores.
+
+| First burst | Second transfers, of 24 | Last hand-off |
+| --- | --- | --- |
+| Before | 6, 18, 11, 12, 10 | 2.5, 3.8, 3.3, 3.4, 3.6 s |
+| These changes alone (load average 35) | 4, 13, 7, 11, all of them moved names | 2.2, 2.3, 3.0, 2.3 s |
+| With one assigner for the group | 0, 0, 0, 0, 0, 3, 5, 5, 10 | 0.91, 0.86, 0.86, 0.91, 0.83, 1.7, 1.7, 2.9, 2.4 s |
+
+I traced two of the four worse runs. In each, one consumer's node was suspect for a moment, 70 ms into the burst. At that load a node may really
+have been descheduled for the probe's 45 ms; I had no quiet machine to tell that from a late report. The next thing to try is to watch a
+target only once its first report has arrived.

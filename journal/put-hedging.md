@@ -62,6 +62,18 @@ it would otherwise reserve the whole object.
 
 A hedge frees the producer, but delivery stays bound by the slow link until the group moves the name.
 
+## On rate-limited links
+
+One run each of `rostrum bench campaign`, on a loaded machine.
+
+| Case | Before | This rule alone |
+| --- | --- | --- |
+| 24 producers offer one consumer twice its 12 MB/s: goodput | About 67% | About 92% |
+| The same: network bytes per byte, and second transfers in 192 puts | 2.49, 153 | 1.08, 0 |
+
+A later run with several paths per transfer had no hedge either, but 1.68 bytes per byte and about 83%. With a consumer's link 10 times slower,
+the slowest put took 1.2 s, against 3.6 s before and a limit of 0.8 s.
+
 ## What remains
 
 The node to which a client uploads is still awaited; see [the earlier record](bugs/slow-replica-target.md). A node's reference rate

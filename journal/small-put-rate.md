@@ -79,3 +79,16 @@ At 67,000 puts a second on 64 names per client and tmpfs, a put took 72 microsec
 threads and 31 in the client. The eight data threads were about 60% busy, and the busiest consensus thread 72%. **Eight data threads at 72
 microseconds allow 111,000 puts a second**, so a consensus loop per shard cannot reach the aim, and was not built. No function
 of ours has more than 3% of that time. What is left is to coordinate a batch of puts as one: one copy, one claim and one log entry.
+
+## Many writers of one name
+
+300 clients with 128 outstanding puts each were reported to reach a third of the rate of 9 clients on one name. `put_rate_benchmark` did not
+reproduce that on release 0.4, with three nodes, 100-byte objects and `keep_last=4` on a loaded machine:
+
+| Clients | Puts per second, in runs of 4, 10 and 10 s | p99 |
+| --- | --- | --- |
+| 9 | 24,100, 20,000, 22,300 | 0.11 to 0.13 s |
+| 300 | 29,500, 21,100, 19,600 | 2.0 to 3.5 s |
+
+Nothing was changed for it, and I did not run the same program on release 0.3, so the earlier figure is unexplained. The latency is that of the
+38,400 outstanding puts.
