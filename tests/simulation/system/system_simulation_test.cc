@@ -61,7 +61,8 @@ class SystemSimulator {
     }
     options.min_compaction_bytes = std::array{2 * kKiB, 16 * kKiB, kMiB}[DrawBelow(3)];
     // With the smaller times, the workload's short transfers are hedged too.
-    const Duration hedge_time = std::array<Duration, 3>{50us, 5ms, 200ms}[DrawBelow(3)];
+    const Duration hedge_time =
+        std::array<Duration, 3>{microseconds(50), milliseconds(5), milliseconds(200)}[DrawBelow(3)];
     options.put_tunables = {.min_measurement_time = hedge_time,
                             .min_gain = hedge_time,
                             .min_queue_time = 5 * hedge_time,

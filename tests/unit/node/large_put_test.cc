@@ -120,7 +120,8 @@ TEST_F(LargePutTest, TimingsDivideThePutIntoItsPhases) {
   EXPECT_GT(timings.commit, 0s);
   EXPECT_EQ(timings.reserve + timings.write + timings.order + timings.replicate + timings.commit,
             loop_.GetTime() - start_time);
-  const auto status = loop_.RunTask(producer_->Call(session::StatusRequest{kLargePutTimeout}, kLargePutTimeout));
+  const auto status =
+      loop_.RunTask(producer_->Call(session::StatusRequest{kLargePutTimeout}, kLargePutTimeout));
   const auto node = std::ranges::find(status->nodes, "n0", [](const NodeStatus& candidate) {
     return candidate.entry.contact.name;
   });
