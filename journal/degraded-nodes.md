@@ -19,6 +19,8 @@ voter of the placement, so each member reorders that list from the records.
 
 In `bench campaign --fault throttled-node` on a saturated machine, `status` named the node after 1.1 and 1.4 s, and never before. That misses the aim of one second: two late heartbeats and two tests take at least 0.75 s. A period that nearly divides the heartbeat
 interval adds over a second, and one that divides it exactly may never trigger a test. A lower trigger would run self-tests all the time on a host with many nodes.
+So a leader, whose stalls cost most, checks one more timer between two heartbeats, at a phase that advances by the golden ratio. In the simulator, 5 of 17 phases of the periods 41 and 125 ms
+took over 2 s without it, as did seed 36 of the random test; with it, none of those and none of 400 seeds does. Other nodes keep the blind spot, and no further wake-up.
 
 A congested link moves leaderships but is not reported as a fault, because a healthy consumer's link is full in every burst.
 

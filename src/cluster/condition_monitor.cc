@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
+#include <numbers>
+#include <utility>
 #include <vector>
 
 #include "base/log.h"
@@ -21,6 +24,11 @@ bool VotesInAnyGroup(const ClusterMap& map, NodeId node) {
   return std::ranges::any_of(map.ListGroups(), [&](GroupId group) {
     return std::ranges::count(map.GetPlacement(group).voters, node) > 0;
   });
+}
+
+bool LeadsAnyGroup(const ClusterView& view) {
+  return std::ranges::any_of(view.snapshot().leaders,
+                             [&](const auto& entry) { return entry.second == view.local_node(); });
 }
 
 }  // namespace
@@ -45,6 +53,8 @@ ConditionMonitor::ConditionMonitor(Rpc& rpc, const ClusterView& view,
 }
 
 void ConditionMonitor::RecordTick(Duration delay) {
+  delay = std::max(delay, std::exchange(sample_delay_, {}));
+  if (sampler_.GetTaskCount() == 0 && LeadsAnyGroup(view_)) sampler_.Spawn(SampleTimerDelay());
   stalled_ticks_ =
       (stalled_ticks_ << 1 | (delay >= tunables_.min_stall_time ? 1 : 0)) & kRecentTickMask;
   if (std::popcount(stalled_ticks_) >= kMinStalledTickCount && self_test_.GetTaskCount() == 0 &&
@@ -63,6 +73,16 @@ void ConditionMonitor::RecordTick(Duration delay) {
   // One late link may be the neighbor's fault.
   if (late_link_count >= 2 && 2 * late_link_count > links_.size())
     congestion_end_time_ = loop_.MakeDeadline(tunables_.congestion_hold_time);
+}
+
+// Every tick can miss stalls whose period divides the heartbeat interval. Steps of the golden ratio
+// spread the samples evenly over the phases of any period.
+Task<> ConditionMonitor::SampleTimerDelay() {
+  sample_phase_ = std::fmod(sample_phase_ + std::numbers::phi, 1);
+  const Duration offset = FromSeconds(sample_phase_ * ToSeconds(detector_.GetHeartbeatInterval()));
+  const TimePoint wake_time = loop_.MakeDeadline(offset);
+  co_await Sleep(loop_, offset);
+  sample_delay_ = loop_.GetTime() - wake_time;
 }
 
 void ConditionMonitor::RecordHeartbeat(const HeartbeatNotice& heartbeat) {

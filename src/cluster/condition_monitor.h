@@ -40,6 +40,7 @@ class ConditionMonitor {
   };
 
   NodeCondition GetCondition() const;
+  Task<> SampleTimerDelay();
   Task<> RunSelfTest();
   Task<> AwaitRecovery();
   bool IsStalling(const Stalls& stalls) const;
@@ -55,11 +56,15 @@ class ConditionMonitor {
   const FailureDetector& detector_;
   const ConditionTunables tunables_;
   uint8_t stalled_ticks_ = 0;  // One bit for each recent tick.
+  // A leader has one more timer between two ticks. Its delay counts for the next tick.
+  double sample_phase_ = 0;
+  Duration sample_delay_{};
   boost::container::flat_map<NodeId, LinkTiming> links_;
   NodeCondition degradation_;  // Has only the percentages.
   TimePoint congestion_end_time_ = TimePoint::min();
   TimePoint ranks_start_time_;
   TimePoint ranks_end_time_ = TimePoint::min();
+  TaskGroup sampler_;
   TaskGroup self_test_;
   RpcHandlers handlers_;
 };

@@ -45,8 +45,7 @@ TEST(NodeConditionTest, AThrottledNodeIsDegradedAndLeadsNothingUntilItRecovers) 
     const auto is_avoided = [&](const ClusterView& view) {
       return view.IsDegraded(slow_node) && LeadsNoGroup(view, slow_node);
     };
-    // With a period of 41 ms, nine heartbeats in a row can miss the pauses.
-    ASSERT_TRUE(test.RunUntilAll(others, is_avoided, 2500ms));
+    ASSERT_TRUE(test.RunUntilAll(others, is_avoided, 2s));
     EXPECT_FALSE(test.RunUntilAll(others, std::not_fn(is_avoided), 20s));
 
     const ClusterView& view = test.GetView(others.front());
@@ -70,6 +69,22 @@ TEST(NodeConditionTest, AThrottledNodeIsDegradedAndLeadsNothingUntilItRecovers) 
         },
         15s));
   });
+}
+
+// The heartbeat interval is 125 ms, so successive heartbeats have about the same phase.
+TEST(NodeConditionTest, AThrottledLeaderYieldsIfItsHeartbeatsMissThePauses) {
+  for (const auto& [pause_time, period] : {std::pair(35ms, 41ms), std::pair(100ms, 125ms)}) {
+    for (Duration phase{}; phase < period; phase += period / 8) {
+      SCOPED_TRACE(fmt::format("period {} ms, phase {} ms", period / 1ms, phase / 1ms));
+      TestSpace test(36, 8, 4);
+      const NodeId leader = test.GetView(MakeNodeId("n0")).FindLeader(kFirstShard).value();
+      test.loop().RunFor(phase);
+      TaskGroup throttle;
+      throttle.Spawn(ThrottleNode(test, leader, pause_time, period));
+      const auto has_yielded = [&](const ClusterView& view) { return LeadsNoGroup(view, leader); };
+      EXPECT_TRUE(test.RunUntilAll(test.ListNodes({leader}), has_yielded, 2s));
+    }
+  }
 }
 
 TEST(NodeConditionTest, NoNodeIsDegradedIfAllStallAlike) {
