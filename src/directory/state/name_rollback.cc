@@ -295,9 +295,9 @@ void RollBackHistory(Catalog& catalog, NameId name, int64_t step, ShardRules rul
   if (row.details->sequence_steps.size() == 0 && !GetHighestInteger(row) &&
       row.details->event_sequences->entries.empty())
     return;
+  const bool infers_steps = rules >= ShardRules::kRelease4 && HasOnlyUntrackedStepsAsIntegers(row);
   const bool uses_steps_as_integers =
-      TracksStepsAsIntegers(row.details->sequence_steps.GetValue()) ||
-      (rules >= ShardRules::kRelease4 && HasOnlyUntrackedStepsAsIntegers(row));
+      infers_steps || TracksStepsAsIntegers(row.details->sequence_steps.GetValue());
   EraseTrackedSequences(catalog, name, step, spared_ids, rules);
   ForgetUntrackedEventSequences(catalog, name, step);
   SequenceSteps& steps = PrepareSequenceSteps(row);
@@ -312,6 +312,12 @@ void RollBackHistory(Catalog& catalog, NameId name, int64_t step, ShardRules rul
     // These rules take the put's integer for the first undone one.
     const CommitRequest first_repeat{.metadata = {.step = step + 1}, .sequence = first_undone};
     EraseUntrackedIntegers(catalog, name, first_repeat, ShardRules::kRelease3Revision3);
+    // A counter can look like the steps. A repeat of a kept integer above `step` shows that it is.
+    if (infers_steps && step >= 0) {
+      std::optional<SurvivingIntegers::Bound>& retained = GetSurvivors(row).retained;
+      RaiseBound(retained,
+                 {static_cast<uint64_t>(step), std::min(step, retained ? retained->step : step)});
+    }
   }
 }
 

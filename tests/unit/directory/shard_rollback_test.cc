@@ -1,5 +1,6 @@
 // What a rollback undoes for the versions that had already retired.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <random>
@@ -126,6 +127,54 @@ TEST_F(ShardRollbackTest, SequenceOfTheSecondReleaseCommitsAgainIfItIsItsStep) {
   EXPECT_EQ(PutStep(100, 1, "s/counter"), kAlreadyExists);
   for (const int64_t number : {1, 2, 3})
     EXPECT_EQ(PutStep(200, number, "s/counter"), kStaleSequence);
+}
+
+TEST_F(ShardRollbackTest, CounterOfTheSecondReleaseCommitsAgainIfTheRollbackRetiresItsVersion) {
+  rules = ShardRules::kRelease2;
+  for (const int64_t number : {1, 2, 3}) PutStep(100 * number, number);
+  rules = kCurrentShardRules;
+  RollBack(100);
+  EXPECT_EQ(PutStep(100, 1), kAlreadyExists);
+  EXPECT_EQ(PutStep(100), kOk);
+  for (const int64_t number : {2, 3}) EXPECT_EQ(PutStep(100 * number, number), kOk);
+}
+
+// A known issue: the history cannot tell these integers from a counter that is ahead of its steps.
+TEST_F(ShardRollbackTest, StepsOfTheSecondReleaseCommitAgainAfterAFirstPutWithoutASequence) {
+  rules = ShardRules::kRelease2;
+  PutStep(0);
+  for (const int64_t step : {100, 200, 300}) PutStep(step, step);
+  RetireAllVersions();
+  rules = kCurrentShardRules;
+  RollBack(100);
+  EXPECT_EQ(PutStep(100, 100), kAlreadyExists);
+  const ErrorCode code = PutStep(200, 200);
+  EXPECT_THAT(code, testing::AnyOf(kOk, kStaleSequence));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, kOk), "kOk");
+  EXPECT_EQ(PutStep(200, 301), kOk);
+}
+
+TEST_F(ShardRollbackTest, UnevenStepsOfTheSecondReleaseCommitAgain) {
+  rules = ShardRules::kRelease2;
+  for (int64_t index = 1; index <= 400; ++index) PutStep(index * index, index * index);
+  RetireAllVersions();
+  rules = kCurrentShardRules;
+  RollBack(int64_t{390} * 390);
+  EXPECT_EQ(PutStep(int64_t{390} * 390, 390 * 390), kAlreadyExists);
+  for (int64_t index = 391; index <= 400; ++index)
+    EXPECT_EQ(PutStep(index * index, index * index), kOk);
+}
+
+// kAlreadyExists would make the caller drop an output that the rollback has undone.
+TEST_F(ShardRollbackTest, CounterOfTheSecondReleaseIsNotTakenForItsFirstSteps) {
+  rules = ShardRules::kRelease2;
+  for (int64_t step = 1; step <= 30; ++step)
+    EXPECT_EQ(step % 10 == 1 ? PutStep(step, 1 + step / 10) : PutStep(step), kOk);
+  RetireAllVersions();
+  rules = kCurrentShardRules;
+  RollBack(15);
+  EXPECT_EQ(PutStep(11, 2), kAlreadyExists);
+  EXPECT_EQ(PutStep(21, 3), kStaleSequence);
 }
 
 // The integers count the puts, or are uneven too. Repeats of the surviving ones have random steps.
