@@ -6,7 +6,7 @@ import itertools
 import rostrum
 from backpressure import put_unless_full
 from events import run_consumer
-from harness import EXECUTABLE, run_program
+from harness import EXECUTABLE, run_program, wait_until
 
 
 def put_step(client, step, ranks=(0, 1), stream="field", **options):
@@ -17,6 +17,16 @@ def put_step(client, step, ranks=(0, 1), stream="field", **options):
 def run_stage(cluster, *arguments, **options):
     """Run `rostrum run` to its end."""
     return run_program(EXECUTABLE, "run", f"--space={cluster.space}", *arguments, **options)
+
+
+def wait_for_run(client, stream):
+    """Repeat begin_run of one name while it raises LostError, and return the first run."""
+
+    def try_begin_run():
+        with contextlib.suppress(rostrum.LostError):
+            return client.begin_run(stream, name_count=1, timeout=60)
+
+    return wait_until(try_begin_run, description="a run that needs no lost step")
 
 
 def check_slow_rank_catches_up(cluster, **stream_options):

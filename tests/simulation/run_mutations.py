@@ -70,7 +70,7 @@ def find_failure(source: Path, mutation: Mutation, seeds: str, job_count: int) -
     failure = re.search(r"(.*)\n+(?:Google Test trace:\n.*)?Reproduce with \w+=(\d+)", output)
     if failure:
         return Failure(seed=failure[2], message=failure[1])
-    if failed_test := re.search(r"\[  FAILED  \] (\w+\.\w+)", output):
+    if failed_test := re.search(r"\[  FAILED  \] ([\w/]+\.\w+)", output):
         return Failure(seed="1", message=failed_test[1])  # A unit test ignores the seed.
     result.check_returncode()
     return None

@@ -36,7 +36,7 @@ def test_names_move_only_once_they_are_acknowledged(start_cluster, habit, has_ro
         version = next(versions)
         for rank in range(NAME_COUNT):
             client.put(f"data/{rank}", bytes(1000))
-        if has_rollbacks and handle is handle_event and version % 8 == 0:
+        if has_rollbacks:
             client.retire_after_step("data/*", 0)
 
         def has_delivered_step():
@@ -56,6 +56,6 @@ def test_names_move_only_once_they_are_acknowledged(start_cluster, habit, has_ro
     assert set(map(tuple, receivers.values())) == {(0,)}
 
     client.ack_many(held_events.values())
-    cluster.wait_until(lambda: len(run_step(lambda event: event.ack())) == len(members))
+    cluster.wait_until(lambda: len(run_step(lambda event: event.ack())) == len(members), timeout=18)
     cluster.wait_until(lambda: not list_kept_name_problems(cluster))
     assert all(len(indices) == 1 for indices in receivers.values())

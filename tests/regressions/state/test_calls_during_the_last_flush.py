@@ -7,6 +7,7 @@ import pytest
 
 import rostrum
 from harness import wait_until
+from run_steps import wait_for_run
 
 
 def test_flushed_step_is_neither_lost_nor_rolled_back(create_cluster, fault_library):
@@ -141,8 +142,8 @@ def stop_holder_of_newest_step(start_cluster, is_paused=False):
 
 def test_run_resumes_from_a_flushed_step_when_its_holder_returns(start_cluster):
     _, client, holder = stop_holder_of_newest_step(start_cluster)
-    holder.start()
-    assert client.begin_run("field", name_count=1, timeout=60).step == 2
+    holder.start(wait=False)
+    assert wait_for_run(client, "field").step == 2
     assert client.get("field/0", step=2).data == b"second"
 
 
@@ -175,5 +176,5 @@ def test_error_names_a_stopped_holder_whose_host_is_silent(create_cluster, shape
 
 def test_holder_that_rejoins_during_its_last_flush_keeps_its_step(start_cluster):
     _, client, holder = stop_holder_of_newest_step(start_cluster, is_paused=True)
-    holder.start()
-    assert client.begin_run("field", name_count=1, timeout=60).step == 2
+    holder.start(wait=False)
+    assert wait_for_run(client, "field").step == 2

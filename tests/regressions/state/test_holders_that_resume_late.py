@@ -9,7 +9,7 @@ import rostrum
 from disk_faults import flip_bit, list_spill_files
 from harness import EXECUTABLE, make_environment, spawn_process
 from restarts import kill_nodes
-from run_steps import run_stage
+from run_steps import run_stage, wait_for_run
 
 
 def create_two_steps(start_cluster, payload=b"second"):
@@ -68,9 +68,8 @@ def check_step_is_kept(client, holder):
 
 
 def check_run_resumes_from_the_holder(client, holder):
-    holder.start()
-    holder.wait_for_state("up")
-    assert client.begin_run("field", name_count=1, timeout=60).step == 2
+    holder.start(wait=False)
+    assert wait_for_run(client, "field").step == 2
     assert client.get("field/0", step=2).data == b"second"
 
 

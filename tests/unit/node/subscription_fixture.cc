@@ -265,7 +265,7 @@ Task<bool> SubscriptionFixture::ConsumeBatch(TestConsumer& consumer) {
   for (const auto& [event, object, is_acknowledged] : result->events) {
     EXPECT_EQ(object.has_value(), event.kind == EventKind::kData);
     Version& position = consumer.request.positions[event.name];
-    if (event.delivery_count == 1) {
+    if (event.delivery_count == 1 || consumer.request.ack_timeout == 0s) {
       EXPECT_GT(event.version, position) << event.name;
     }
     for (Version skipped = position + 1; skipped < event.version; ++skipped) {

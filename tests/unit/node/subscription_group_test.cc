@@ -131,6 +131,24 @@ TEST_F(SubscriptionGroupTest, BalancesBytesAndNotNames) {
   EXPECT_THAT(GetEventCounts(), testing::UnorderedElementsAre(1, 10));
 }
 
+TEST_F(SubscriptionGroupTest, SecondBurstOfPlannedPutsIsWithinAFifthOfAnEvenSplitOfBytes) {
+  StartCluster(8);
+  StartMembers(2, "a/*");
+  for (const size_t index : {0, 1}) link_rates_[GetNodeId(index)] = 100 * kMiB;
+  for (int period = 0; period < 2; ++period) {
+    ClearEvents();
+    for (size_t index = 0; index < 10; ++index)
+      StartPut(fmt::format("a/{}", index), 10 * kMiB, index % 8);
+    StartPut("a/large", 100 * kMiB, 0);
+    loop_.RunFor(5s);
+  }
+  EXPECT_EQ(GetTotalEventCount(), 11);
+  for (const TestConsumer& consumer : consumers_) {
+    const size_t large_count = std::ranges::count(consumer.events, "a/large", &ReceivedEvent::name);
+    EXPECT_LE(10 * (consumer.events.size() - large_count) + 100 * large_count, 120);
+  }
+}
+
 TEST_F(SubscriptionGroupTest, GivesAFrequentNameItsOwnMember) {
   StartCluster(8);
   StartMembers(2, "a/*");
@@ -175,8 +193,8 @@ TEST_F(SubscriptionGroupTest, RedeliversTheUnacknowledgedVersionsOfAClosedMember
   Acknowledge({"a/0", 2});
   Unsubscribe(consumers_[1]);
   loop_.RunFor(5ms);
-  EXPECT_THAT(consumers_[0].events,
-              ElementsAre(MakeRepeat("a/0", 1), testing::Field(&ReceivedEvent::version, 3)));
+  // The node cannot tell whether the client's poll has returned version 3.
+  EXPECT_THAT(consumers_[0].events, ElementsAre(MakeRepeat("a/0", 1), ReceivedEvent{"a/0", 3}));
 }
 
 TEST_F(SubscriptionGroupTest, ExpiresAMemberWhoseUnregistrationIsLost) {
@@ -281,6 +299,27 @@ TEST_F(SubscriptionGroupTest, MemberThatAcknowledgesAfterTheNextVersionKeepsItsN
 }
 
 TEST_F(SubscriptionGroupTest, HandoverFromAMemberThatProcessesConcurrentlyRepeatsNothing) {
+  StartCluster(8);
+  StartMembers(1, "a/*");
+  consumers_[0].acknowledges = false;
+  std::deque<std::vector<ReceivedEvent>> events_in_progress(6);  // Each takes 30 s.
+  size_t event_count = 0;
+  for (int period = 0; period < 60; ++period) {
+    if (period == 10) StartPolling(Subscribe(5, {"a/*"}, "g"));
+    ClearEvents();
+    CommitBurst("a", 4, kSnapshotBytes);
+    loop_.RunFor(5s);
+    events_in_progress.push_back(consumers_[0].events);
+    for (const ReceivedEvent& event : events_in_progress.front()) Acknowledge(event);
+    events_in_progress.pop_front();
+    loop_.RunFor(100ms);
+    event_count += GetTotalEventCount();
+  }
+  EXPECT_THAT(GetEventCounts(), ElementsAre(2, 2));
+  EXPECT_EQ(event_count, 60 * 4);
+}
+
+TEST_F(SubscriptionGroupTest, HandoverBetweenTwoThreadPoolsRepeatsNothing) {
   StartCluster(8);
   StartMembers(1, "a/*");
   const auto use_thread_pool = [](TestConsumer& consumer) {

@@ -1,6 +1,7 @@
 // Paths, detours and priorities, with the real ChunkFetcher in simulated time.
 #include "transfer/chunk_fetcher.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -246,6 +247,46 @@ TEST_P(ChunkFetcherTest, ALongRoundTripDoesNotLimitTheRate) {
   network_.SetLinkDelay(NodeId{kReader}, NodeId{1}, 40ms);
   const ObjectDescriptor object = StoreObject({1}, 10 * kFetchedBytes);
   EXPECT_LT(WaitForSuccess(StartFetch(kReader, object, {.sources = {NodeId{1}}})), 1.2 * 2);
+}
+
+TEST_P(ChunkFetcherTest, ConcurrentBackgroundFetchesFillALinkWithALongRoundTrip) {
+  network_.SetLinkDelay(NodeId{1}, NodeId{kReader}, 5ms);
+  network_.SetLinkDelay(NodeId{kReader}, NodeId{1}, 5ms);
+  std::vector<ObjectDescriptor> objects(5);
+  for (ObjectDescriptor& object : objects) object = StoreObject({1}, 2 * kFetchedBytes);
+  const FetchOptions options{.traffic_class = TrafficClass::kBackground, .holders = {NodeId{1}}};
+  std::vector<Future<Outcome>> outcomes;
+  outcomes.reserve(objects.size());
+  for (const ObjectDescriptor& object : objects)
+    outcomes.push_back(StartFetch(kReader, object, options));
+  for (const Future<Outcome>& outcome : outcomes) EXPECT_LT(WaitForSuccess(outcome), 1.2 * 2);
+}
+
+// A known issue: it has one batch in flight, so the link idles for a round trip after each.
+TEST_P(ChunkFetcherTest, OneBackgroundFetchFillsALinkWithALongRoundTrip) {
+  network_.SetLinkDelay(NodeId{1}, NodeId{kReader}, 5ms);
+  network_.SetLinkDelay(NodeId{kReader}, NodeId{1}, 5ms);
+  const ObjectDescriptor object = StoreObject({1}, 10 * kFetchedBytes);
+  const FetchOptions options{.traffic_class = TrafficClass::kBackground, .holders = {NodeId{1}}};
+  const double seconds = WaitForSuccess(StartFetch(kReader, object, options));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 1.2 * 2), "seconds");
+}
+
+TEST_P(ChunkFetcherTest, BackgroundQueuesLittleAtASlowLink) {
+  constexpr uint64_t kRate = 25'000'000;
+  network_.SetLinkRate(NodeId{kReader}, kRate);
+  for (uint32_t holder = 1; holder <= 8; ++holder) {
+    network_.SetLinkRate(NodeId{holder}, kRate);
+    StartFetch(kReader, StoreObject({holder}),
+               {.traffic_class = TrafficClass::kBackground, .holders = {NodeId{holder}}});
+  }
+  Duration max_delay{};
+  while (tasks_.GetTaskCount() > 0) {
+    loop_.RunFor(1ms);
+    max_delay = std::max(
+        max_delay, loop_.GetTimeUntil(network_.ReserveTransmission(NodeId{9}, NodeId{kReader}, 0)));
+  }
+  EXPECT_LT(ToSeconds(max_delay), 0.016);
 }
 
 TEST_P(ChunkFetcherTest, BackgroundTakesWhatTheForegroundLeavesAndYieldsOnAFullLink) {

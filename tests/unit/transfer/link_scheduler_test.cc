@@ -40,6 +40,30 @@ class LinkSchedulerTest : public testing::Test {
     return chunk_count;
   }
 
+  // Returns the only foreground connection, beside which the background has just its share.
+  GrantPointer FillLinkWithForeground() {
+    GrantPointer foreground = scheduler_->RequestGrant({});
+    const GrantPointer background = RequestChunk(TrafficClass::kBackground);
+    loop_.RunFor(10ms);
+    foreground->RecordProgress(kMiB);
+    background->RecordProgress(kMiB);
+    return foreground;
+  }
+
+  size_t CountFreeBackgroundGrants() {
+    std::deque<GrantPointer> grants;
+    do {
+      grants.push_back(RequestChunk(TrafficClass::kBackground));
+    } while (grants.back()->IsActive());
+    return grants.size() - 1;
+  }
+
+  void SendBackgroundChunk(Duration duration) {
+    const GrantPointer grant = RequestChunk(TrafficClass::kBackground);
+    loop_.RunFor(duration);
+    grant->RecordProgress(kMiB);
+  }
+
   SimulatedLoop loop_;
   const TransferTunables tunables_;
   const std::shared_ptr<LinkScheduler> scheduler_ =
@@ -67,6 +91,70 @@ TEST_F(LinkSchedulerTest, StalledForegroundDoesNotBlockTheBackground) {
   loop_.RunFor(300ms);
   scheduler_->CheckForStall();
   EXPECT_TRUE(background->IsActive());
+}
+
+TEST_F(LinkSchedulerTest, BackgroundWaitsOnAFullLinkUntilTheForegroundEnds) {
+  GrantPointer foreground = FillLinkWithForeground();
+  const GrantPointer background = RequestChunk(TrafficClass::kBackground);
+  EXPECT_FALSE(background->IsActive());
+  foreground.reset();
+  EXPECT_TRUE(background->IsActive());
+}
+
+TEST_F(LinkSchedulerTest, ChunkInFlightCountsTowardsTheShareOfTheNextForeground) {
+  FillLinkWithForeground();
+  const GrantPointer in_flight = RequestChunk(TrafficClass::kBackground);
+  ASSERT_TRUE(in_flight->IsActive());
+  const GrantPointer foreground = scheduler_->RequestGrant({});
+  const GrantPointer background = RequestChunk(TrafficClass::kBackground);
+  for (const bool is_expected : {false, true}) {
+    foreground->RecordProgress(static_cast<uint64_t>(kMiB / tunables_.min_background_share));
+    EXPECT_EQ(background->IsActive(), is_expected);
+  }
+}
+
+TEST_F(LinkSchedulerTest, ForegroundIsRecentOnlyAfterEnoughChunksAndUntilAPause) {
+  for (int round = 0; round < 2; ++round) {
+    const GrantPointer foreground = scheduler_->RequestGrant({});
+    for (int count = 0; count < 4; ++count) {
+      EXPECT_FALSE(scheduler_->HasRecentForeground());
+      foreground->RecordProgress(kMiB);
+    }
+    EXPECT_TRUE(scheduler_->HasRecentForeground());
+    loop_.RunFor(10s);
+    EXPECT_FALSE(scheduler_->HasRecentForeground());
+  }
+}
+
+TEST_F(LinkSchedulerTest, BackgroundLimitGrowsOnAFastLinkAndShrinksOnASlowOne) {
+  const size_t min_count = CountFreeBackgroundGrants();
+  for (int count = 0; count < 6; ++count) SendBackgroundChunk(25ms);
+  EXPECT_EQ(CountFreeBackgroundGrants(), min_count + 6);
+  for (int count = 0; count < 4; ++count) SendBackgroundChunk(100ms);
+  EXPECT_EQ(CountFreeBackgroundGrants(), min_count);
+}
+
+TEST_F(LinkSchedulerTest, StalledBackgroundReadersLetOneMoreStartAndTheOldestGoesFirst) {
+  do {
+    grants_.push_back(RequestChunk(TrafficClass::kBackground));
+  } while (grants_.back()->IsActive());
+  loop_.RunFor(250ms);
+  const GrantPointer newer = RequestChunk(TrafficClass::kBackground);
+  loop_.RunFor(tunables_.check_interval);
+  scheduler_->CheckForStall();
+  EXPECT_TRUE(grants_.back()->IsActive());
+  EXPECT_FALSE(newer->IsActive());
+}
+
+TEST_F(LinkSchedulerTest, OverdueRepairsAreLimitedAndTheOldestGoesFirst) {
+  do {
+    grants_.push_back(RequestChunk(TrafficClass::kOverdue));
+  } while (grants_.back()->IsActive() && grants_.size() < 100);
+  const GrantPointer newer = RequestChunk(TrafficClass::kOverdue);
+  ASSERT_FALSE(grants_.back()->IsActive());
+  grants_.pop_front();
+  EXPECT_TRUE(grants_.back()->IsActive());
+  EXPECT_FALSE(newer->IsActive());
 }
 
 TEST_F(LinkSchedulerTest, OverdueRepairGoesFirstAndThenLessRemainingWork) {
