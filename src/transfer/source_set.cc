@@ -32,7 +32,7 @@ void SourceSet::ReviewPaths(Duration remaining_time) {
   if (detours_) detours_->ReviewDetours();
   if (!direct_paths_.empty()) return AddPathsIfLate(remaining_time);
   if (next_position_ < options_.GetNodeCount()) return AddNextSource();
-  if (detours_ && detours_->BypassCutPaths(unreachable_targets_)) return;
+  if (detours_ && detours_->BypassCutPaths(unreachable_targets_)) return RetryDirectPaths();
   if (BeginNextRound()) return AddNextSource();
   outcome_.SetValue(error_);
 }
@@ -59,6 +59,8 @@ void SourceSet::RemoveFailedPaths() {
       services_.rpc.Send(source, VerifyCopyNotice{options_.GetSourceOffset(*copy_).object});
     if (error_.code() == ErrorCode::kUnavailable) {
       unreachable_targets_.push_back(path.target());
+      retry_time_ = services_.loop.MakeDeadline(services_.silence_timeout / 4);
+      failure_bytes_ = queue_.stored_bytes();
     } else if (detours_) {
       detours_->RemoveSource(source);
     }
@@ -91,6 +93,14 @@ void SourceSet::AddPathsIfLate(Duration remaining_time) {
   } else if (detours_) {
     detours_->TryDetours(remaining_time);
   }
+}
+
+// A path may only have stalled, and a large object must not stay on its detours for that. Their
+// progress shows that the source is alive.
+void SourceSet::RetryDirectPaths() {
+  if (!services_.loop.HasPassed(retry_time_) || queue_.stored_bytes() == failure_bytes_) return;
+  for (ReadTarget& target : std::exchange(unreachable_targets_, {}))
+    direct_paths_.emplace_back(services_, std::move(target), queue_, listener_);
 }
 
 // The caller would discard the chunks, so the sources are tried until a round brings none.

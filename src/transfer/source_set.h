@@ -29,6 +29,7 @@ class SourceSet {
   void AddNextSource();
   bool HasUnusedHolder() const;
   void AddPathsIfLate(Duration remaining_time);
+  void RetryDirectPaths();
   // Returns false if another round over the sources is not worth trying.
   bool BeginNextRound();
 
@@ -42,6 +43,8 @@ class SourceSet {
   Status error_{ErrorCode::kUnavailable, "the fetch has no source"};
   std::vector<ReadTarget> unreachable_targets_;  // In this round.
   uint64_t round_start_bytes_;
+  TimePoint retry_time_;
+  uint64_t failure_bytes_ = 0;  // What was stored when a direct path last failed.
   std::list<FetchPath> direct_paths_;
   std::optional<DetourSet> detours_;  // Empty if the fetch takes none. It refers to the paths.
 };

@@ -155,6 +155,26 @@ TEST_P(ChunkFetcherTest, BurstsStayLevelOverACutPath) {
   for (int burst = 0; burst < 6; ++burst) EXPECT_LT(RunBurst(burst_), kMaxBurstSeconds) << burst;
 }
 
+TEST_P(ChunkFetcherTest, AFetchReturnsToADirectPathThatWasCutForAWhile) {
+  const ObjectDescriptor object = StoreObject({1}, 15 * kFetchedBytes);
+  for (uint32_t relay = 2; relay < kFetcherCount; ++relay)
+    nodes_[relay].transfer.SetLinkRate(kFullRate / 20);
+  network_.BlockLink(NodeId{1}, NodeId{kReader});
+  const Future<Outcome> outcome = StartFetch(kReader, object, {.sources = {NodeId{1}}});
+  loop_.RunFor(1s);
+  network_.HealPartitions();
+  // The direct path needs 3 s, and two detours 30 s.
+  EXPECT_LT(WaitForSuccess(outcome), 5);
+}
+
+TEST_P(ChunkFetcherTest, BackgroundFillsAnIdleLinkWithARoundTripOf10Milliseconds) {
+  network_.SetLinkDelay(NodeId{1}, NodeId{kReader}, 5ms);
+  network_.SetLinkDelay(NodeId{kReader}, NodeId{1}, 5ms);
+  const ObjectDescriptor object = StoreObject({1}, 10 * kFetchedBytes);
+  const FetchOptions options{.traffic_class = TrafficClass::kBackground, .holders = {NodeId{1}}};
+  EXPECT_LT(WaitForSuccess(StartFetch(kReader, object, options)), 1.2 * 2);
+}
+
 TEST_P(ChunkFetcherTest, ARememberedDetourStartsAtOnceAndEndsWhenThePathRecovers) {
   network_.SetPathRate(NodeId{1}, NodeId{kReader}, kFullRate / 20);
   EXPECT_LT(RunBurst({{1, kReader}}), 0.6);
