@@ -56,6 +56,7 @@ Task<> CopyFetch::ReviewPeriodically() {
   while (true) {
     co_await Sleep(services_.loop, services_.tunables.check_interval);
     services_.downlink.CheckForStall();
+    if (services_.routes.IsLinkCrowded()) services_.last_crowded_time = services_.loop.GetTime();
     ReviewPaths();
   }
 }

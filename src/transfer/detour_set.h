@@ -72,7 +72,6 @@ class DetourSet {
   ChunkQueue& queue_;
   FetchPath::Listener& listener_;
   const std::list<FetchPath>& direct_paths_;
-  const std::shared_ptr<void> registration_ = services_.routes.RegisterTransfer();
   std::list<Detour> detours_;
   std::vector<NodeId> used_relays_;
   bool has_searched_for_bypass_ = false;

@@ -192,8 +192,9 @@ size_t FetchPath::ChooseBatchSize() const {
   if (chunk_limit_ || (!rate && !IsForeground())) return 1;
   const TransferTunables& tunables = services_.tunables;
   // A background connection is idle for a round trip after each batch.
-  const Duration batch_time = IsForeground() ? tunables.batch_time + 2 * history_.min_round_trip_time
-                                             : tunables.background_batch_time + 16 * history_.min_round_trip_time;
+  const Duration batch_time =
+      IsForeground() ? tunables.batch_time + 2 * history_.min_round_trip_time
+                     : tunables.background_batch_time + 16 * history_.min_round_trip_time;
   const uint64_t byte_count =
       std::min(rate ? static_cast<uint64_t>(*rate * ToSeconds(batch_time)) : kFirstBatchBytes,
                tunables.max_batch_bytes);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -25,6 +26,7 @@ struct FetchServices {
   ChunkWriter& writer;
   LinkScheduler& downlink;
   RouteTable& routes;
+  std::atomic<TimePoint>& last_crowded_time;
 };
 
 // The connections of one fetch on one route, with their batches and measured rates.

@@ -39,6 +39,8 @@ class SourceSet {
   ChunkQueue& queue_;
   FetchPath::Listener& listener_;
   const Future<Status> outcome_;
+  const std::shared_ptr<void> registration_ =
+      options_.IsUrgent() ? services_.routes.RegisterTransfer() : nullptr;
   size_t next_position_ = 0;
   Status error_{ErrorCode::kUnavailable, "the fetch has no source"};
   std::vector<ReadTarget> unreachable_targets_;  // In this round.

@@ -33,7 +33,9 @@ class ThreadedTcpTransfer : public TcpTransfer {
     std::shared_ptr<PeerActivity> detour_peer;
     std::shared_ptr<PeerActivity>& peer =
         target.route.relay ? detour_peer : peers_[target.route.source];
-    if (!peer) peer = std::make_shared<PeerActivity>(connection_services_.silence_timeout);
+    if (!peer)
+      peer = std::make_shared<PeerActivity>(connection_services_.silence_timeout,
+                                            resources().last_crowded_time);
     return OpenTcpChunkConnection(connection_services_, std::move(target), peer);
   }
 
