@@ -58,7 +58,11 @@ consumer twice its link, in 1 MB objects:
 | No detours at all | 1.13 |
 | A probe must raise the link's peak, and silence counts only while the link has room | 1.78 |
 | After a failure on a full link, the source must also ignore a message | 1.51 |
-| No detour while eight transfers share the link | 1.38, 1.12 |
+| No detour while eight transfers share the link | 1.38, 1.12, 1.38, 1.37, 1.36, 1.13, 1.13 |
+| A longer timeout for silence on such a link | 1.02 to 1.04 in six runs; 1.24 to 1.28 in three |
+
+Blaming detours for all of that was wrong. With the fourth rule, a run had about three of them, and 25 timeouts of direct connections in
+TCP's retransmission backoff. The three high runs of the last row are unexplained: three traced runs were all low.
 
 Two side effects showed only with slow paths. Skipping the probe when a peer had reached the same rate let two equally slow consumers
 confirm each other (up to 4.8 s), so that rule was removed. And probes that now failed used up the budget, which left a path 5 times slower
@@ -86,4 +90,5 @@ at the receiver, which looks like a stall to the others. `SendWindow` stays for 
 
 - A put over a cut path never reaches its consumer, because only chunks take detours. Its hand-off takes two transfers, up to 2.8 s.
 - A path whose limit is per connection gets more connections only as its rate grows. No trial of more direct connections was built.
-- Detours still add bytes in some runs of an overloaded link, as the table above shows.
+- Some runs of an overloaded link still send a quarter more bytes, as the table above shows.
+- With objects of ten chunks, a trial is a fifth of the object. One path 20 times slower then gives worst bursts of 1.35 and 1.75 s.
