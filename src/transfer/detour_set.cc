@@ -15,7 +15,7 @@ DetourSet::~DetourSet() {
   for (Detour& detour : detours_) {
     const std::optional<double> speedup = GetSpeedup(detour);
     if (detour.stage == Stage::kDropped || !speedup) continue;
-    if (*speedup < GetRequiredSpeedup(detour)) {
+    if (*speedup < GetRequiredSpeedup(detour) || IsProbeOfAFullLink(detour)) {
       DropDetour(detour);
     } else if (detour.path.completed_chunk_count() > 0) {
       RememberDetour(detour);
@@ -24,6 +24,7 @@ DetourSet::~DetourSet() {
 }
 
 void DetourSet::AddRememberedDetours(const ReadTarget& direct_target) {
+  if (services_.routes.IsLinkCrowded()) return;
   for (const NodeId relay : services_.routes.GetHistory(direct_target.route.source).relays) {
     if (detours_.size() >= services_.tunables.max_detour_count) return;
     ReadTarget target = direct_target;
@@ -38,8 +39,10 @@ void DetourSet::TryDetours(Duration remaining_time) {
       detours_, [](const Detour& detour) { return detour.stage != Stage::kProven; });
   const uint64_t max_count = services_.tunables.max_detour_count;
   if (IsSearching() || is_trial_running || detours_.size() >= max_count) return;
+  if (services_.routes.IsLinkCrowded()) return;
   std::vector<ReadTarget> targets;
-  bool is_silent = detours_.empty();
+  // On a full link, a connection is silent whenever it loses a packet of its handshake.
+  bool is_silent = detours_.empty() && !services_.routes.IsLinkFull();
   for (const FetchPath& path : direct_paths_) {
     if (!path.IsLimitedBySource()) targets.push_back(path.target());
     is_silent &= !path.HasAnswered() && path.busy_time() >= services_.silence_timeout / 2;
@@ -48,7 +51,7 @@ void DetourSet::TryDetours(Duration remaining_time) {
   std::swap(targets.front(), targets[services_.loop.GenerateRandom() % targets.size()]);
 
   if (is_silent && !std::exchange(has_searched_for_bypass_, true))
-    return search_.Spawn(StartTrials(std::move(targets), {}));
+    return search_.Spawn(StartTrials(targets, {.source = targets.front().route.source}));
   targets.resize(1);
   const NodeId source = targets.front().route.source;
   const FetchPath& direct_path = *FindDirectPath(source);
@@ -74,8 +77,10 @@ bool DetourSet::BypassCutPaths(const std::vector<ReadTarget>& targets) {
     detour.path.LimitChunkCount(std::nullopt);
   }
   if (!detours_.empty() || IsSearching()) return true;
-  if (targets.empty() || std::exchange(has_searched_for_bypass_, true)) return false;
-  search_.Spawn(StartTrials(targets, {}));
+  if (targets.empty() || services_.routes.IsLinkCrowded() ||
+      std::exchange(has_searched_for_bypass_, true))
+    return false;
+  search_.Spawn(StartTrials(targets, {.source = targets.front().route.source}));
   return IsSearching();
 }
 
@@ -117,6 +122,13 @@ double DetourSet::GetRequiredSpeedup(const Detour& detour) const {
   return 1 + (speedup - 1) / (is_still_slow ? 8 : 2);
 }
 
+// TCP divides a full link unevenly, so a detour can be faster at the expense of other transfers.
+bool DetourSet::IsProbeOfAFullLink(const Detour& detour) const {
+  return detour.stage != Stage::kProven && detour.reason == TrialReason::kProbe &&
+         services_.downlink.GetLoad().peak_bytes_per_second <
+             kMinTotalRateGain * detour.previous_link_bytes_per_second;
+}
+
 double DetourSet::GetTotalRate() const {
   double rate = 0;
   for (const FetchPath& path : direct_paths_) rate += path.GetRate();
@@ -152,6 +164,7 @@ Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial
     detour.reason = trial.reason;
     detour.trial_registration = registration;
     detour.previous_bytes_per_second = previous_rate;
+    detour.previous_link_bytes_per_second = services_.downlink.GetLoad().peak_bytes_per_second;
     detour.path.LimitChunkCount(kTrialChunkCount);
   }
   listener_.MakeWakeCallback()();
@@ -170,7 +183,7 @@ void DetourSet::ReviewDetour(Detour& detour) {
     if (detour.stage == Stage::kProven || path.completed_chunk_count() == 0) return;
     path.LimitChunkCount(std::nullopt);
     detour.stage = Stage::kProven;
-    return RememberDetour(detour);
+    return;
   }
   if (!speedup) return;
   if (detour.stage == Stage::kTrial) {
@@ -190,7 +203,8 @@ void DetourSet::ReviewDetour(Detour& detour) {
   if (path.busy_time() < std::max(detour.probation_end_time, tunables.observation_time)) return;
   if (*speedup < GetRequiredSpeedup(detour)) return DropDetour(detour);
   if (detour.stage == Stage::kProven) return;
-  if (GetTotalRate() < kMinTotalRateGain * detour.previous_bytes_per_second)
+  if (GetTotalRate() < kMinTotalRateGain * detour.previous_bytes_per_second ||
+      IsProbeOfAFullLink(detour))
     return DropDetour(detour);
   detour.stage = Stage::kProven;
   RememberDetour(detour);

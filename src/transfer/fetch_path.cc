@@ -9,6 +9,7 @@ namespace {
 
 // A further connection costs two thread wakeups, which fewer bytes than this do not amortize.
 constexpr uint64_t kMinBytesPerConnection = 2 * kMiB;
+constexpr double kMinBatchSeconds = 0.002;
 constexpr uint64_t kFirstBatchBytes = 512 * kKiB;
 // A duplicate is requested if it is expected in this share of the time.
 constexpr double kMaxDuplicateTimeShare = 0.5;
@@ -198,9 +199,14 @@ size_t FetchPath::ChooseBatchSize() const {
                tunables.max_batch_bytes);
   // The batches shrink towards the end, so that all connections finish together.
   const size_t connection_count = ChooseConnectionCount();
+  // A batch that takes less time than this is not worth its wakeups.
+  const size_t min_count =
+      std::min(static_cast<uint64_t>(rate.value_or(0) * kMinBatchSeconds), kMaxChunkBytes) /
+      GetChunkSize();
   const size_t share_count = DivideRoundingUp(queue_.GetUnrequestedCount(),
                                               connection_count == 1 ? 1 : 2 * connection_count);
-  return std::max<size_t>(1, std::min(byte_count / GetChunkSize(), share_count));
+  return std::max<size_t>(1,
+                          std::min(byte_count / GetChunkSize(), std::max(share_count, min_count)));
 }
 
 FetchPath::Connection* FetchPath::FindConnectionWithRoom() {
@@ -221,6 +227,16 @@ FetchPath::Connection* FetchPath::FindConnectionWithRoom() {
     return &connections_.emplace_back();
   }
   return best;
+}
+
+// A third of the source's link is what one connection gets beside a broadcast. If the transfers
+// suffer nevertheless, this node's link is no longer full, and they hold their shares again.
+bool FetchPath::IsLimitedByReader() const {
+  constexpr uint32_t kMinTransferCount = 3;
+  constexpr double kMinUtilization = 0.75;
+  const LinkScheduler::Load load = services_.downlink.GetLoad();
+  return IsForeground() && load.foreground_count >= kMinTransferCount * ChooseConnectionCount() &&
+         load.bytes_per_second >= kMinUtilization * load.peak_bytes_per_second;
 }
 
 // A path without a measurement is assumed to be fast, so that it gets one.
@@ -247,6 +263,7 @@ bool FetchPath::AcquireGrant(Connection& connection, uint64_t byte_count) {
 void FetchPath::StartBatch(Connection& connection, ChunkBatch batch) {
   if (!connection.transport) connection.transport = services_.transport.OpenConnection(target_);
   if (chunk_limit_) --*chunk_limit_;
+  batch.is_limited_by_reader = IsLimitedByReader();
   for (const uint32_t index : batch.indexes) {
     const uint64_t length = target_.copy->GetDescriptor().GetChunkLength(index);
     connection.requested_bytes += length;

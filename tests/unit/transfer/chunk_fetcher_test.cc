@@ -190,6 +190,16 @@ TEST_P(ChunkFetcherTest, FullLinksCarryFewExtraBytes) {
   for (const FetcherNode& node : nodes_) EXPECT_TRUE(node.transfer.ListSlowPaths().empty());
 }
 
+TEST_P(ChunkFetcherTest, LossesOnACrowdedLinkStartNoDetour) {
+  plane_.loss_probability = 0.05;
+  std::vector<Future<Outcome>> outcomes;
+  for (uint32_t source = 1; source < kFetcherCount; ++source)
+    outcomes.push_back(StartFetch(kReader, StoreObject({source}), {.sources = {NodeId{source}}}));
+  ASSERT_TRUE(loop_.RunUntil(
+      [&] { return std::ranges::any_of(outcomes, &Future<Outcome>::IsReady); }, 60s));
+  EXPECT_EQ(SumCounter(&TransferCounters::relayed_bytes), 0);
+}
+
 TEST_P(ChunkFetcherTest, ASourceThatWaitsForItsProducerGetsNoDetour) {
   const ObjectDescriptor object = StoreObject({2});
   nodes_[2].transfer.SetLinkRate(kFullRate / 20);
@@ -249,6 +259,21 @@ TEST_P(ChunkFetcherTest, BackgroundTakesWhatTheForegroundLeavesAndYieldsOnAFullL
     EXPECT_LT(WaitForSuccess(foreground), 1.15 / foreground_share);
     EXPECT_LT(background_seconds, foreground_share < 1 ? 1.2 / (1 - foreground_share) : 2.1);
   }
+}
+
+TEST_P(ChunkFetcherTest, APutThatQueuesAtItsConsumerHoldsNoShareOfItsSource) {
+  // Each background reader is as slow as the put, so their rates do not show that there is room.
+  const FetchOptions background{.traffic_class = TrafficClass::kBackground, .holders = {NodeId{1}}};
+  const ObjectDescriptor model = StoreObject({1});
+  const std::vector<uint32_t> readers = {5, 6, 7};
+  std::vector<Future<Outcome>> outcomes;
+  outcomes.reserve(readers.size());
+  for (const uint32_t reader : readers) {
+    nodes_[reader].transfer.SetLinkRate(kFullRate / 4);
+    outcomes.push_back(StartFetch(reader, model, background));
+  }
+  EXPECT_LT(RunBurst(burst_), 0.85);
+  for (const Future<Outcome>& outcome : outcomes) EXPECT_LT(WaitForSuccess(outcome), 1.5 * 0.8);
 }
 
 class RandomChunkFetcherTest : public ChunkFetcherTest {
