@@ -19,7 +19,7 @@ The history checker did not change. Renamed constants, moved helpers, added asse
 | `TrafficGateTest`: `BackgroundWaitsUntilTheForegroundEnds`, `ChunkInFlightCounts...`, `ForegroundIsRecent...` | Deleted, while `LinkScheduler` kept the behavior. | Ported. |
 | `SendSlotsTest` (3), `OverdueSlotsTest` | Likewise. | Ported: the limit adapts, a stalled reader blocks no other, and the oldest waiter goes first. |
 | `ReceiveWindowTest.BoundsTheQueueOfASlowLink` | Deleted. | `BackgroundQueuesLittleAtASlowLink`, with the same 16 ms at 25 MB/s. |
-| `ReceiveWindowTest.FillsAFastLinkWithALongRoundTrip` | Deleted. | Five background fetches fill a link with a round trip of 10 ms. One alone gets 60% of it, which is an expected failure. |
+| `ReceiveWindowTest.FillsAFastLinkWithALongRoundTrip` | Deleted. | One background fetch got only 60% of a link with a round trip of 10 ms. That is fixed, and tested for one fetch and for five. |
 
 ### Sequences of release 0.2
 
@@ -47,6 +47,7 @@ already retired, which only 0.3 accepted again, and that guess could commit a se
 | `AssignmentIsEvenFromTheSecondBurstAndSticky` | Puts of its 300 MB ask for a plan, and those must now be even from the first burst, with the same domain check. Hashed names would fail the two checks that they lack: up to 8 names against 5, and 19 in the producer's domain against 12. |
 | `NewMemberTakesNamesFromOneThatAcknowledgesAfterTheNextVersion`, `MemberDoesNotEndWhileItCouldInheritVersions` | The policy forbids the two repeats, and adds the count. |
 | `put_hedging_test.cc` | It is new in 0.4. Its first limits stand for the one connection that they were written for. With several paths, 16 cases exceed them, by up to the allowance of one chunk per put and one per trial, which is reached exactly. |
+| `DeclinesDeliveriesToALaggingConsumerOnceTheyWouldSpill` | A replica now stays where spill keeps up. The refusal is still required, one object later and with a slow disk. |
 | `consumer_hints_test.cc`, `run_trace_test.cc`, `test_tuning.py` | A changed interface, a new field, and removed switches. |
 | `FetchSlotsTest` (2), `PeerActivityTest`, the other three of `TrafficGateTest` | Their successors assert the same shares and orders. The refusal of waiters is `TheReadsThatWaitForASilentHolderFailTogether`. |
 | `SerialSendOrderTest` (3), `DoesNotLimitTheForegroundAlone`, `EverySendMethodAndOrder...` | The optional serial order and the foreground's window are gone. |

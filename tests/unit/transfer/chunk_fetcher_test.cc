@@ -1,7 +1,6 @@
 // Paths, detours and priorities, with the real ChunkFetcher in simulated time.
 #include "transfer/chunk_fetcher.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -280,16 +279,6 @@ TEST_P(ChunkFetcherTest, ConcurrentBackgroundFetchesFillALinkWithALongRoundTrip)
   for (const ObjectDescriptor& object : objects)
     outcomes.push_back(StartFetch(kReader, object, options));
   for (const Future<Outcome>& outcome : outcomes) EXPECT_LT(WaitForSuccess(outcome), 1.2 * 2);
-}
-
-// A known issue: it has one batch in flight, so the link idles for a round trip after each.
-TEST_P(ChunkFetcherTest, OneBackgroundFetchFillsALinkWithALongRoundTrip) {
-  network_.SetLinkDelay(NodeId{1}, NodeId{kReader}, 5ms);
-  network_.SetLinkDelay(NodeId{kReader}, NodeId{1}, 5ms);
-  const ObjectDescriptor object = StoreObject({1}, 10 * kFetchedBytes);
-  const FetchOptions options{.traffic_class = TrafficClass::kBackground, .holders = {NodeId{1}}};
-  const double seconds = WaitForSuccess(StartFetch(kReader, object, options));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 1.2 * 2), "seconds");
 }
 
 TEST_P(ChunkFetcherTest, BackgroundQueuesLittleAtASlowLink) {
