@@ -42,7 +42,8 @@ struct StepSummary {
   uint64_t run_name_count = 0;        // 0 if the stream has had no run.
   RunId run = 0;
   Revision generation = 0;
-  bool is_incomplete = false;  // The stream's runs have decided that it never completes.
+  bool is_incomplete = false;     // The stream's runs have decided that it never completes.
+  bool has_excess_names = false;  // Its run has had more names than its `name_count`.
 };
 
 struct ReadStepsReply {
@@ -112,12 +113,22 @@ struct LeaseStepsRequest {
   uint64_t known_table_id = 0;
 };
 
-// For a collective reader.
+// Orders the starts of a group's collective readers, also across leaders.
+struct ReaderStart {
+  uint64_t term = 0;
+  uint64_t number = 0;
+
+  auto operator<=>(const ReaderStart&) const = default;
+};
+
+// For a collective reader. Fails with kFenced if one that started later has its rank or another
+// size.
 struct ReportReadStepsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ReportReadSteps"};
   static constexpr size_t kMaxStepCount = 1024;
   struct Reply {
     uint64_t table_id = 0;
+    ReaderStart start;
     std::vector<StepKey> completed_steps;  // Those of `read_steps` that every reader has read.
     // The steps that this reader has read, and that are not consumed, unless they are very many.
     std::optional<std::vector<StepKey>> pending_steps;
@@ -130,6 +141,7 @@ struct ReportReadStepsRequest {
   uint32_t size = 0;
   // The reader will read every unconsumed step, so the reports of its predecessor no longer count.
   bool is_start = false;
+  ReaderStart start;  // Without `is_start`: from the reply to that request.
   std::vector<StepKey> read_steps;
   std::vector<StepKey> consumed_steps;  // Their versions have been acknowledged.
 };

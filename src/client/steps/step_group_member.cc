@@ -73,12 +73,13 @@ void StepGroupMember::RunRenewals() {
   std::unique_lock lock(mutex_);
   while (!has_left_) {
     const bool is_last = changed_.wait_for(lock, interval, [this] { return is_leaving_; });
-    const bool has_steps = !held_steps_.empty() || !read_steps_.empty();
+    // A reader without steps reports too, so that every leader can refuse its predecessor.
+    const bool must_report = !held_steps_.empty() || !read_steps_.empty() || (reader_ && !is_last);
     lock.unlock();
     CallContext call({.timeout = 2 * interval});
     Status status;
-    if (has_steps && !reader_) status = RenewLeases(is_last, call);
-    for (Result<bool> has_more_steps = has_steps && reader_; status.ok() && *has_more_steps;) {
+    if (must_report && !reader_) status = RenewLeases(is_last, call);
+    for (Result<bool> has_more_steps = must_report && reader_; status.ok() && *has_more_steps;) {
       has_more_steps = ReportReadSteps(/*is_start=*/false, call);
       status = has_more_steps.status();
     }
@@ -106,6 +107,8 @@ Result<bool> StepGroupMember::ReportReadSteps(bool is_start, CallContext& call) 
                                  .is_start = is_start};
   std::vector<StepKey> reported_steps;
   std::unique_lock lock(mutex_);
+  ROSTRUM_RETURN_IF_ERROR(fence_);
+  request.start = start_;
   const uint64_t known_table_id = table_id_;
   for (const auto& [step, table_id] : read_steps_) {
     if (table_id != table_id_ && request.read_steps.size() < kMaxReportedStepCount) {
@@ -117,9 +120,11 @@ Result<bool> StepGroupMember::ReportReadSteps(bool is_start, CallContext& call) 
   }
   lock.unlock();
   const auto reply = session_->connections->Call(session::ReportReadStepsRequest{request}, call);
+  lock.lock();
+  if (reply.code() == ErrorCode::kFenced) fence_ = reply.status();
   ROSTRUM_RETURN_IF_ERROR(reply);
 
-  lock.lock();
+  start_ = reply->message.start;
   table_id_ = reply->message.table_id;
   for (const StepKey step : request.read_steps) read_steps_[step] = table_id_;
   for (const StepKey step : reply->message.completed_steps) read_steps_.erase(step);

@@ -53,6 +53,8 @@ class StepGroupMember {
   bool has_left_ = false;
   std::set<StepKey> held_steps_;
   uint64_t table_id_ = 0;
+  ReaderStart start_;
+  Status fence_;  // A replaced reader stays replaced, also after its successor has ended.
   // Of a collective reader, until they are consumed: the id of the table that has each, or 0.
   std::map<StepKey, uint64_t> read_steps_;
 };

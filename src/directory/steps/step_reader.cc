@@ -97,7 +97,8 @@ StepSummary SummarizeStep(const ShardState& state, const ReadStepsRequest& reque
       .run = run.id,
       .generation = GetStepGeneration(state.runs().GetStream(request.stream).rollbacks, step),
       .is_incomplete =
-          state.runs().GetCompleteness(request.stream, step) == StepCompleteness::kIncomplete};
+          state.runs().GetCompleteness(request.stream, step) == StepCompleteness::kIncomplete,
+      .has_excess_names = run.GetRequiredNameCount() > run.name_count};
 }
 
 void ListStepVersions(const ShardState& state, std::span<const VersionId> ids, uint32_t first_row,

@@ -68,12 +68,18 @@ Task<Result<LeaseStepsRequest::Reply>> StepService::Serve(LeaseStepsRequest requ
 Task<Result<ReportReadStepsRequest::Reply>> StepService::Serve(ReportReadStepsRequest request) {
   // Steps that retire before every reader has them stay in the table until this limit.
   constexpr size_t kMaxPendingStepCount = 65536;
+  if (request.is_start) {
+    // A deposed leader would order this start before those of its successor's term.
+    const Status barrier = co_await context_.group().AwaitReadBarrier();
+    ROSTRUM_CO_RETURN_IF_ERROR(barrier);
+    request.start = {ToInteger(context_.group().GetStatus().term), ++reader_start_count_};
+  }
   const Result<Group*> opened_group = OpenGroup(request.member, request.epoch);
   ROSTRUM_CO_RETURN_IF_ERROR(opened_group);
   Group& group = **opened_group;
   ROSTRUM_CO_RETURN_IF_ERROR(AdmitReader(request, group));
 
-  ReportReadStepsRequest::Reply reply{.table_id = table_id_};
+  ReportReadStepsRequest::Reply reply{.table_id = table_id_, .start = request.start};
   for (const StepKey step : request.consumed_steps) group.read_ranks.erase(step);
   for (const StepKey step : request.read_steps) {
     std::set<uint32_t>& ranks = group.read_ranks[step];
@@ -98,20 +104,21 @@ Status StepService::AdmitReader(const ReportReadStepsRequest& request, Group& gr
     return MakeError(ErrorCode::kInvalidArgument, "reader has the rank {} and the size {}",
                      request.rank, request.size);
   }
-  if (group.size == 0 || (request.is_start && group.size != request.size)) {
+  if (group.size != request.size && request.start > group.latest_start) {
     group.size = request.size;
-    group.members.clear();
+    group.readers.clear();
     group.read_ranks.clear();
   }
-  if (request.is_start &&
-      std::exchange(group.members[request.rank], request.member.id) != request.member.id) {
-    for (auto& [step, ranks] : group.read_ranks) ranks.erase(request.rank);
-    std::erase_if(group.read_ranks, [](const auto& entry) { return entry.second.empty(); });
-  }
-  const auto member = group.members.find(request.rank);
-  if (group.size == request.size &&
-      (member == group.members.end() || member->second == request.member.id)) {
-    return {};
+  if (group.size == request.size) {
+    group.latest_start = std::max(group.latest_start, request.start);
+    Reader& reader = group.readers[request.rank];
+    if (reader.member == request.member.id) return {};
+    if (request.start > reader.start) {
+      reader = {request.member.id, request.start};
+      for (auto& [step, ranks] : group.read_ranks) ranks.erase(request.rank);
+      std::erase_if(group.read_ranks, [](const auto& entry) { return entry.second.empty(); });
+      return {};
+    }
   }
   return MakeError(ErrorCode::kFenced,
                    "a later subscription has replaced reader ({}, {}) of group {:?}, which now has "

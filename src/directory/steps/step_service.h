@@ -31,13 +31,19 @@ class StepService {
     TimePoint expiry_time;
   };
 
+  struct Reader {
+    uint64_t member = 0;
+    ReaderStart start;
+  };
+
   struct Group {
     Epoch deletion_epoch{};
     Revision rollback_revision = 0;
     TimePoint request_time;
     std::map<StepKey, Lease> leases;
-    uint32_t size = 0;                                 // Of the collective readers.
-    std::map<uint32_t, uint64_t> members;              // By rank.
+    uint32_t size = 0;  // Of the collective readers.
+    ReaderStart latest_start;
+    std::map<uint32_t, Reader> readers;                // By rank.
     std::map<StepKey, std::set<uint32_t>> read_ranks;  // Until the step is consumed.
   };
 
@@ -49,6 +55,7 @@ class StepService {
   const LeaderContext& context_;
   const TimePoint start_time_ = context_.loop().GetTime();
   uint64_t table_id_ = 0;
+  uint64_t reader_start_count_ = 0;
   TimePoint next_removal_time_;
   std::map<std::pair<std::string, std::string>, Group> groups_;  // By stream and name.
   std::map<std::string, Notifier> notifiers_;                    // By stream, while a reader waits.

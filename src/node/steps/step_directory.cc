@@ -41,7 +41,8 @@ bool MergeReply(ReadStepsReply& reply, bool is_descending, StreamSteps& total) {
            .run_name_count = std::max(sum.run_name_count, summary.run_name_count),
            .run = summary.run,
            .generation = std::max(sum.generation, summary.generation),
-           .is_incomplete = sum.is_incomplete || summary.is_incomplete};
+           .is_incomplete = sum.is_incomplete || summary.is_incomplete,
+           .has_excess_names = sum.has_excess_names || summary.has_excess_names};
   }
   std::ranges::move(reply.versions, std::back_inserter(total.versions));
   return true;
@@ -58,7 +59,9 @@ Result<StepStatus> StreamSteps::GetStatus(std::string_view stream, int64_t step,
   if (progress.run != 0) name_count = summary.run_name_count;
   if (name_count > 0 && summary.version_count >= name_count) return StepStatus::kComplete;
   // Every shard knew that the step was complete, so none has answered before one of its commits.
-  if (step <= progress.newest_complete_step) return StepStatus::kRetired;
+  if (step <= progress.newest_complete_step) {
+    return summary.has_excess_names ? StepStatus::kLacksNames : StepStatus::kRetired;
+  }
   if (name_count > 0 || progress.run != 0 || progress.is_fenced) return StepStatus::kPending;
   return MakeError(ErrorCode::kInvalidArgument,
                    "stream {:?} has had no run, so name_count must give the number of names in a "

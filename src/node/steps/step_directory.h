@@ -14,6 +14,9 @@ enum class StepStatus : uint8_t {
   kComplete,    // Enough names have a live or lost version of it.
   kRetired,     // It was complete, and versions of it have retired.
   kIncomplete,  // It never completes.
+  // Its run has had excess names, and it has fewer versions than all the names. They may still add
+  // to it, may have omitted it, or have had their versions retired.
+  kLacksNames,
 };
 
 // How to notice that a further step may have completed.

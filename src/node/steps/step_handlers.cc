@@ -84,9 +84,11 @@ Task<Result<session::StepReply>> StepHandlers::LookUpCompleteStep(
     // Only the names remember an older step. They are counted before the last lookup, so that a
     // step which completes in between is not taken for a retired one.
     const bool has_run = lookup->progress.run != 0;
+    const bool lacks_names = *status == StepStatus::kLacksNames;
     const bool may_be_retired =
-        *status == StepStatus::kPending &&
-        (has_run ? step <= lookup->progress.newest_complete_step : request.name_count > 0);
+        lacks_names ||
+        (*status == StepStatus::kPending &&
+         (has_run ? step <= lookup->progress.newest_complete_step : request.name_count > 0));
     if (*status == StepStatus::kRetired || (may_be_retired && was_published)) {
       co_return MakeError(ErrorCode::kRetired,
                           "step {} of stream {:?} has been retired; {} of its versions remain",
@@ -95,7 +97,8 @@ Task<Result<session::StepReply>> StepHandlers::LookUpCompleteStep(
     if (may_be_retired) {
       const auto count = co_await directory_.CountPublishers(request.stream, step, deadline);
       ROSTRUM_CO_RETURN_IF_ERROR(count);
-      was_published = *count >= (has_run ? 1 : request.name_count);
+      const uint64_t min_count = has_run ? 1 : request.name_count;
+      was_published = *count >= (lacks_names ? lookup->steps.at(step).run_name_count : min_count);
       if (was_published) continue;
     }
     co_return MakeError(ErrorCode::kNotFound,

@@ -94,7 +94,9 @@ Task<Status> StepPoll::VisitPage(const StreamSteps& page, Scan& scan) {
     ROSTRUM_CO_RETURN_IF_ERROR(status);
     const StepKey key{step, summary.generation};
     const bool is_consumed = summary.unacknowledged_count == 0;
-    if (*status == StepStatus::kPending) {
+    const bool may_gain_names = *status == StepStatus::kLacksNames && !is_consumed &&
+                                summary.run == page.progress.run && !scan.progress.is_closed;
+    if (*status == StepStatus::kPending || may_gain_names) {
       // A run decides on its steps in order. Without one, a later complete step passes this one.
       if (page.progress.run == 0) continue;
       scan.has_pending_step = true;
@@ -108,7 +110,10 @@ Task<Status> StepPoll::VisitPage(const StreamSteps& page, Scan& scan) {
     }
     if (!candidates.empty()) continue;  // The next poll visits it in order.
 
-    if (*status != StepStatus::kComplete && !is_consumed && !group_.empty()) {
+    // A wrong name_count must not retire a step that nobody has read.
+    const bool is_discardable =
+        *status == StepStatus::kRetired || *status == StepStatus::kIncomplete;
+    if (is_discardable && !is_consumed && !group_.empty()) {
       const Status discard = co_await DiscardStep(key, scan);
       if (!discard.ok() || scan.must_repeat) co_return discard;
     }
