@@ -8,6 +8,7 @@
 #include "base/future.h"
 #include "base/scope_exit.h"
 #include "node/put/local_admission.h"
+#include "protocol/domain_capacities.h"
 #include "protocol/flush_roles.h"
 #include "store/copy_completion.h"
 
@@ -478,8 +479,10 @@ Status PutCopies::DescribeFailure() const {
   if (!services_.loop.HasPassed(refusal_expiry_time_) &&
       (LacksReservations() || GetProtection().durability == Durability::kDisk)) {
     return MakeError(ErrorCode::kBackpressure,
-                     "no capacity for {:?} ({} bytes) in {} failure domains: {}", object_.name,
-                     object_.size, replica_count, last_refusal_.message());
+                     "no capacity for {:?} ({} bytes) in {} failure domains: {}{}", object_.name,
+                     object_.size, replica_count, last_refusal_.message(),
+                     DescribeLimitingDomains(services_.view.map(), services_.view.local_node(),
+                                             GetProtection().durability));
   }
   std::string details;
   for (const PutTarget& target : targets_) {

@@ -1,0 +1,81 @@
+#include "protocol/domain_capacities.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "base/errors.h"
+#include "base/units.h"
+#include "protocol/usable_capacity.h"
+
+namespace rostrum {
+namespace {
+
+uint64_t GetResourceCapacity(const NodeCapacity& capacity, CapacityResource resource) {
+  if (resource == CapacityResource::kDiskBytes) return capacity.disk_bytes;
+  if (resource == CapacityResource::kCopyCount) return capacity.max_copy_count;
+  return GetNodeCapacityBytes(capacity.ram_bytes, capacity.disk_bytes);
+}
+
+std::string DescribeLimitingDomain(const ClusterMap& map, const NodeEntry& own_entry,
+                                   CapacityResource resource) {
+  const DomainCapacities totals =
+      SumDomainCapacities(map, own_entry, resource, CountedNodes::kMembers);
+  const std::vector<uint64_t> capacities = ListCapacities(totals);
+  const uint64_t largest = std::ranges::max(capacities);
+  const uint64_t max_counted = FindMaxCountedCapacity(capacities, map.tolerated_failures);
+  if (max_counted >= largest - largest / 8) return "";
+  for (const auto& [node, entry] : map.nodes) {
+    if (entry.IsRemoved() || totals.at(entry.domain) != max_counted) continue;
+    const std::string amount =
+        resource == CapacityResource::kCopyCount
+            ? fmt::format("{} copies (--max-copies)", max_counted)
+            : fmt::format("{} ({})", FormatSize(max_counted),
+                          resource == CapacityResource::kBytes ? "--ram and --disk" : "--disk");
+    return fmt::format(
+        "; the failure domain of node {:?} limits the space: repair may need it, so no domain "
+        "counts as larger than its {}",
+        entry.contact.name, amount);
+  }
+  return "";
+}
+
+}  // namespace
+
+DomainCapacities SumDomainCapacities(const ClusterMap& map, const NodeEntry& own_entry,
+                                     CapacityResource resource, CountedNodes counted_nodes) {
+  DomainCapacities totals;
+  for (const auto& [node, entry] : map.nodes) {
+    const bool is_member = counted_nodes == CountedNodes::kMembers && !entry.IsRemoved();
+    if (entry.state != NodeState::kUp && !is_member && &entry != &own_entry) continue;
+    const bool is_known = entry.capacity != NodeCapacity();
+    totals[entry.domain] +=
+        GetResourceCapacity(is_known ? entry.capacity : own_entry.capacity, resource);
+  }
+  return totals;
+}
+
+std::vector<uint64_t> ListCapacities(const DomainCapacities& totals) {
+  std::vector<uint64_t> capacities;
+  capacities.reserve(totals.size());
+  for (const auto& [domain, total] : totals) capacities.push_back(total);
+  return capacities;
+}
+
+uint64_t FindMaxCountedCapacity(std::vector<uint64_t> capacities, uint32_t tolerated_failures) {
+  std::erase(capacities, 0);
+  if (capacities.empty()) return 0;
+  std::ranges::sort(capacities, std::greater());
+  return capacities[std::min(2 * size_t{tolerated_failures}, capacities.size() - 1)];
+}
+
+std::string DescribeLimitingDomains(const ClusterMap& map, NodeId own_node, Durability durability) {
+  const NodeEntry* own_entry = map.FindNode(own_node);
+  if (own_entry == nullptr) return "";
+  // With tolerated_failures = 0 the largest domain counts in full, so the result is empty.
+  const CapacityResource byte_resource =
+      durability == Durability::kDisk ? CapacityResource::kDiskBytes : CapacityResource::kBytes;
+  return DescribeLimitingDomain(map, *own_entry, byte_resource) +
+         DescribeLimitingDomain(map, *own_entry, CapacityResource::kCopyCount);
+}
+
+}  // namespace rostrum
