@@ -65,3 +65,27 @@ drain such a stream, and their puts are bounded, so they may use everything that
 
 Counting no domain as larger than the (2*f* + 1)-th costs capacity if a few are far larger than many others: two nodes of 256 MB beside five of 14 MB take 82 MB of
 replicas before the sixteenth, where a common share would give 125 MB. The simpler formula stays.
+
+## Unequal survivors
+
+The limit for the live nodes took the (2*f* + 1)-th largest *live* domain as its unit. In a simulated space of three racks, each with one large node and
+some of 256 KiB, the failure of one large node left every node a limit of 163 kB, and a put failed within the tolerance. The failure of the whole rack changed nothing.
+Three racks of two equal nodes lost half of their limit with one node.
+
+| Option | Result |
+| --- | --- |
+| Count a partly failed domain as absent | Three large domains and a small one still collapse when a large one fails. |
+| Use the members' limit alone | Nothing shrinks. But nodes that were replaced and never removed inflate *m*: three live domains of 13 would fill 11/12 instead of 2/3. |
+| **Take the unit from the members, and *m* from the live nodes** | Chosen. A failure only moves *s* along its curve, whose minimum is 0.59 for *f* = 1. Equal survivors keep the capacity for the next repair. Unequal ones regain it when the absent node returns or is removed. |
+
+Two large nodes and a small one hold no more than the small one can, and that is inherent: it needs a replica of every version after either large one fails.
+A drain can create such a space. `SystemSimulationTest` counts a drain as a tolerated failure, so a rare seed still fails there with a refused put (654, before and after this change).
+
+## Restarts still renew the reserve
+
+A restarted node cannot tell whether puts, repair or an earlier release filled it. These options were considered, and none was built.
+
+- **Stop puts at the repairable limit if the node started below it.** A node that repair or an earlier release left just below that limit then has no reserve, and never drains.
+  Any rule without stored state has this gap or the creep, because each state that must drain admits a put, and the result must drain too.
+- **Do so only for lagging names of large streams.** That covers a name per task, but not a stream per job, and can block a slow rank in the same gap.
+- **Store each resource's excess and limit at a clean shutdown.** This is the likely fix. It needs a new stored record, and a crash would still renew the reserve.

@@ -16,8 +16,8 @@ uint64_t GetResourceCapacity(const NodeCapacity& capacity, CapacityResource reso
   return GetNodeCapacityBytes(capacity.ram_bytes, capacity.disk_bytes);
 }
 
-std::string DescribeLimitingDomain(const ClusterMap& map, const NodeEntry& own_entry,
-                                   CapacityResource resource) {
+std::string DescribeResourceLimit(const ClusterMap& map, const NodeEntry& own_entry,
+                                  CapacityResource resource) {
   const DomainCapacities totals =
       SumDomainCapacities(map, own_entry, resource, CountedNodes::kMembers);
   const std::vector<uint64_t> capacities = ListCapacities(totals);
@@ -68,14 +68,15 @@ uint64_t FindMaxCountedCapacity(std::vector<uint64_t> capacities, uint32_t toler
   return capacities[std::min(2 * size_t{tolerated_failures}, capacities.size() - 1)];
 }
 
-std::string DescribeLimitingDomains(const ClusterMap& map, NodeId own_node, Durability durability) {
+std::string DescribeLimitingDomain(const ClusterMap& map, NodeId own_node, Durability durability) {
   const NodeEntry* own_entry = map.FindNode(own_node);
   if (own_entry == nullptr) return "";
   // With tolerated_failures = 0 the largest domain counts in full, so the result is empty.
-  const CapacityResource byte_resource =
-      durability == Durability::kDisk ? CapacityResource::kDiskBytes : CapacityResource::kBytes;
-  return DescribeLimitingDomain(map, *own_entry, byte_resource) +
-         DescribeLimitingDomain(map, *own_entry, CapacityResource::kCopyCount);
+  std::string clause = DescribeResourceLimit(map, *own_entry, CapacityResource::kBytes);
+  if (clause.empty() && durability == Durability::kDisk)
+    clause = DescribeResourceLimit(map, *own_entry, CapacityResource::kDiskBytes);
+  if (clause.empty()) clause = DescribeResourceLimit(map, *own_entry, CapacityResource::kCopyCount);
+  return clause;
 }
 
 }  // namespace rostrum

@@ -481,8 +481,8 @@ Status PutCopies::DescribeFailure() const {
     return MakeError(ErrorCode::kBackpressure,
                      "no capacity for {:?} ({} bytes) in {} failure domains: {}{}", object_.name,
                      object_.size, replica_count, last_refusal_.message(),
-                     DescribeLimitingDomains(services_.view.map(), services_.view.local_node(),
-                                             GetProtection().durability));
+                     DescribeLimitingDomain(services_.view.map(), services_.view.local_node(),
+                                            GetProtection().durability));
   }
   std::string details;
   for (const PutTarget& target : targets_) {

@@ -37,7 +37,7 @@ TEST(UsableCapacityTest, SmallSurvivorOfARackDoesNotLimitTheOtherRacks) {
   EXPECT_DOUBLE_EQ(GetUsableShares(map, NodeId{0}).bytes, before.bytes);
   EXPECT_DOUBLE_EQ(GetUsableShares(map, NodeId{0}).durable_bytes, before.durable_bytes);
   EXPECT_DOUBLE_EQ(GetUsableShares(map, NodeId{0}).copy_count, before.copy_count);
-  EXPECT_EQ(DescribeLimitingDomains(map, NodeId{0}, Durability::kMemory), "");
+  EXPECT_EQ(DescribeLimitingDomain(map, NodeId{0}, Durability::kMemory), "");
 }
 
 TEST(UsableCapacityTest, SmallRackLimitsTheSpaceOnlyAfterALargeOneIsRemoved) {
@@ -49,9 +49,20 @@ TEST(UsableCapacityTest, SmallRackLimitsTheSpaceOnlyAfterALargeOneIsRemoved) {
   map.nodes[NodeId{2}].was_drained = true;
   EXPECT_LT(GetUsableShares(map, NodeId{0}).bytes * kLargeBytes, kSmallBytes);
   for (const Durability durability : {Durability::kMemory, Durability::kDisk}) {
-    const std::string clause = DescribeLimitingDomains(map, NodeId{0}, durability);
+    const std::string clause = DescribeLimitingDomain(map, NodeId{0}, durability);
     EXPECT_TRUE(clause.starts_with("; the failure domain of node \"n3\" limits")) << clause;
   }
+}
+
+TEST(UsableCapacityTest, DescriptionNamesTheResourceThatIsUnequal) {
+  ClusterMap map = MakeMapOfRacks({{kLargeBytes}, {kLargeBytes}, {kSmallBytes}});
+  NodeCapacity& capacity = map.nodes[NodeId{2}].capacity;
+  capacity.ram_bytes = kLargeBytes / 7 * 8;
+  EXPECT_EQ(DescribeLimitingDomain(map, NodeId{0}, Durability::kMemory), "");
+  EXPECT_TRUE(DescribeLimitingDomain(map, NodeId{0}, Durability::kDisk).ends_with("(--disk)"));
+  capacity.max_copy_count = 10;
+  EXPECT_TRUE(DescribeLimitingDomain(map, NodeId{0}, Durability::kMemory)
+                  .ends_with("10 copies (--max-copies)"));
 }
 
 TEST(UsableCapacityTest, EqualSurvivorsKeepTheCapacityForTheNextRepair) {
