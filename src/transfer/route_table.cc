@@ -13,6 +13,7 @@ constexpr double kMaxTrialBudgetBytes = 16 * kMiB;
 // In units of the observation time.
 constexpr int kMinProbeRemainingFactor = 3;
 constexpr int kLongTransferFactor = 10;
+constexpr int kMinEvidenceFactor = 15;
 constexpr int kSurveyIntervalFactor = 3;
 constexpr int kBackoffGrowthFactor = 3;
 constexpr double kMinBytesPerTrialByte = 32;
@@ -44,11 +45,11 @@ SourceHistory& RouteTable::GetHistory(NodeId source) {
 std::vector<SlowPath> RouteTable::ListSlowPaths() const {
   std::vector<SlowPath> paths;
   for (const auto& [source, history] : histories_) {
-    // One win may be due to a pause of the source, or to a lost packet.
-    if (history.slow_path && history.win_count > 1 &&
-        history.slow_path->detour_bytes_per_second >=
-            kMinReportedSpeedup * history.slow_path->direct_bytes_per_second &&
-        !loop_.HasPassed(history.last_win_time + tunables_.route_lifetime / 4)) {
+    // Wins within a short time may be due to a pause of the source, or to a lost packet.
+    if (history.slow_path && history.first_clear_win_time &&
+        history.last_clear_win_time >=
+            *history.first_clear_win_time + kMinEvidenceFactor * tunables_.observation_time &&
+        !loop_.HasPassed(history.last_clear_win_time + tunables_.route_lifetime / 4)) {
       paths.push_back(*history.slow_path);
     }
   }
@@ -65,9 +66,7 @@ bool RouteTable::IsKnownSlowPath(NodeId source, double connection_bytes_per_seco
 
 std::optional<RouteTable::TrialReason> RouteTable::FindTrialReason(const Trial& trial) {
   const NodeId source = trial.source;
-  const LinkScheduler::Load load = downlink_.GetLoad();
-  const bool has_headroom =
-      load.bytes_per_second < kMaxHeadroomUtilization * load.peak_bytes_per_second;
+  const bool has_headroom = !IsLinkFull();
   if (has_headroom && !trial.has_detour &&
       IsKnownSlowPath(source, trial.connection_bytes_per_second) &&
       loop_.HasPassed(GetHistory(source).known_path_backoff.end_time)) {
@@ -100,9 +99,13 @@ Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count
   std::ranges::shuffle(candidates, std::minstd_rand(loop_.GenerateRandom()));
   candidates.resize(std::min(candidates.size(), kSurveyedPeerCount));
   const bool is_silent = trial.reason == TrialReason::kSilence;
-  auto surveying = SurveyLinks(rpc_, is_silent ? std::nullopt : std::optional(trial.source),
-                               std::move(candidates), timeout, tunables_.check_interval);
+  // On a full link, connections go silent from lost packets. A source that answers is not cut off.
+  const bool may_be_congested = is_silent && IsLinkFull();
+  auto surveying = SurveyLinks(
+      rpc_, !is_silent || may_be_congested ? std::optional(trial.source) : std::nullopt,
+      std::move(candidates), timeout, may_be_congested ? timeout : tunables_.check_interval);
   LinkSurvey survey = co_await surveying;
+  if (may_be_congested && survey.source) co_return std::vector<NodeId>();
   survey.reader = DescribeLinks(uplink_, downlink_);
 
   // Without evidence from any node, a probe must be cheap for the time that it may save.
@@ -136,8 +139,12 @@ Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count
 
 void RouteTable::RecordFailedTrial(NodeId source, TrialReason reason, uint64_t relayed_bytes) {
   RefillTrialBudget();
+  // Probes have a long backoff, and leave enough of the budget for a trial with a better reason.
+  const double min_budget_bytes = reason == TrialReason::kProbe
+                                      ? std::min(trial_budget_bytes_, kInitialTrialBudgetBytes / 2)
+                                      : -kInitialTrialBudgetBytes;
   trial_budget_bytes_ =
-      std::max(trial_budget_bytes_ - static_cast<double>(relayed_bytes), -kInitialTrialBudgetBytes);
+      std::max(trial_budget_bytes_ - static_cast<double>(relayed_bytes), min_budget_bytes);
   if (reason == TrialReason::kKnownSlowPath)
     return ExtendBackoff(GetHistory(source).known_path_backoff, tunables_.check_interval);
   // The first failure may be due to its relay. After the next, the pause lasts until the link has
@@ -176,7 +183,10 @@ void RouteTable::RecordWinningDetour(NodeId relay, const SlowPath& evidence) {
   history.slow_path->detour_bytes_per_second =
       std::max(best_rate, evidence.detour_bytes_per_second);
   history.last_win_time = loop_.GetTime();
-  ++history.win_count;
+  if (evidence.detour_bytes_per_second < kMinReportedSpeedup * evidence.direct_bytes_per_second)
+    return;
+  history.last_clear_win_time = loop_.GetTime();
+  if (!history.first_clear_win_time) history.first_clear_win_time = loop_.GetTime();
 }
 
 void RouteTable::ForgetDetour(const Route& route, double direct_bytes_per_second) {
@@ -184,7 +194,22 @@ void RouteTable::ForgetDetour(const Route& route, double direct_bytes_per_second
   std::erase(history.relays, route.relay);
   if (!history.relays.empty() || IsKnownSlowPath(route.source, direct_bytes_per_second)) return;
   history.slow_path.reset();
-  history.win_count = 0;
+  history.first_clear_win_time.reset();
+}
+
+bool RouteTable::IsLinkFull() const {
+  const LinkScheduler::Load load = downlink_.GetLoad();
+  return load.connection_count > 0 && load.bytes_per_second > 0 &&
+         load.bytes_per_second >= kMaxHeadroomUtilization * load.peak_bytes_per_second;
+}
+
+bool RouteTable::IsLinkCrowded() const {
+  constexpr int kMinTransferCount = 8;
+  // Such a link loses packets, so its rate varies more.
+  constexpr double kMinUtilization = 0.2;
+  const LinkScheduler::Load load = downlink_.GetLoad();
+  return transfer_registration_.use_count() - 1 >= kMinTransferCount && load.bytes_per_second > 0 &&
+         load.bytes_per_second >= kMinUtilization * load.peak_bytes_per_second;
 }
 
 bool RouteTable::HasRecentWin() const {
