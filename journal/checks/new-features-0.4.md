@@ -30,8 +30,8 @@ Some restarts of the group and read histories had an empty disk. A member fault 
 | `get_many`, `get(selection=)`, `list_versions` and `retire_all` with spill, then checkpoint and restore | 3 histories, 120,538 keys, 18,990 selections, 480 listings, 22 retirements, 18 faults | Bytes against NumPy, P2, final retirement, complete listings |
 | `StreamDataset.commit` of random and late ids, and `VersionDataset`, each with a node killed; one rank | 2 runs of 900 samples | After each epoch, the backlog is exactly the uncommitted samples |
 
-One further group history reached the driver's timeout while it still made progress. Its last member had `max_in_flight=1`,
-and acknowledged only after an empty poll.
+Two further histories with parked tasks and member faults reached the driver's timeout, so they were not checked. Both still made
+progress, and the time was their last member's: one slept in its tasks, and the other acknowledged each event only after an empty poll.
 
 ## Single cases
 
