@@ -54,3 +54,21 @@ already retired, which only 0.3 accepted again, and that guess could commit a se
 | `ChunkQueueTest` | `SendsEachByteOnce` has its first promise. Shrinking batches are tested only through the times of `ChunkFetcherTest`. |
 | `OpenReadKeepsARemovedCopyForTheRemainingChunks` | Its successor depends on a race, but failed in 19 of 20 runs without the holder's registration of the read. |
 | `SimulatedTransfer`, `SystemSimulationTest` | The simulator runs the real fetcher, with the same faults. Drawn tunables map the seeds to other runs, so the mutations were run again. |
+| `test_detours.py` | It is new in 0.4, and now reads 12 objects instead of 4. Half of the bytes must still be relayed, but a late first detour weighs less. |
+
+## Mutations
+
+All 53 apply. Of the 30 outside `raft_simulation_test`, 29 were run, all but `reserve-no-copies-for-the-next-stage`, and each was detected.
+
+- `i4-commit-ignores-incarnation` needed over a minute of seeds, and failed at seed 1532, where the first simulator needed 10 seeds. That build also had the next mutation.
+- `send-events-before-applying-a-known-rollback` named every test, so the runner spent its seeds on one that cannot detect it. It now names the test that does.
+- The runner did not recognize the failure of a parameterized test, which the two new mutations of puts need.
+
+## Seeds beyond the default ones
+
+About 5,000 seeds of `SystemSimulationTest` at c3ffcdd, without a mutation, gave six failures. They were open at the end of this check.
+
+| Seeds | Failure |
+| --- | --- |
+| 654, 2459, 4309, 6746, 7424 | A put of 10 bytes has no capacity within the tolerance. Each space has nodes of 256 KiB, which now limit what puts may fill on the others. |
+| 3184 | With no tolerated failure and a corrupt file, two successive gets of a version that had read as lost are sent to nodes without a copy. The cause was not traced. |
