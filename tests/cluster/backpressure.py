@@ -27,6 +27,7 @@ def put_unless_full(client, name, data, timeout=2, **options):
 
     An attempt that a stall has left undecided is repeated with the same `sequence`. Stalled spill
     also causes backpressure, so it counts only if it persists after the disk has responded.
+    A put whose success is a test's verdict must not use this function, which tolerates a refusal.
     """
     sequence = next(_sequences_by_name[name])
     deadline = time.monotonic() + MAX_UNDECIDED_SECONDS

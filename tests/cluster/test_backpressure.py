@@ -21,7 +21,7 @@ SMALL_NODE = {"ram": "16MiB", "disk": "32MiB"}
 
 @pytest.mark.parametrize("size", [48 * KIB, 2 * MIB])
 def test_full_space_refuses_puts_and_keeps_every_version(start_cluster, size):
-    cluster = start_cluster(4, **SMALL_NODE)
+    cluster = start_cluster(4, ram="16MiB", disk="74MiB")  # Each node's limit is 46 MiB.
     client = cluster.connect("n0")
     client.create_stream("snapshot", until_consumed=["analysis"])
     infos, error = put_until_backpressure(client, "snapshot/0", size)
@@ -29,10 +29,10 @@ def test_full_space_refuses_puts_and_keeps_every_version(start_cluster, size):
     assert 'stream "snapshot" holds' in str(error)
     assert f'group "analysis" has not acknowledged {len(infos)}' in str(error)
     usable_bytes = cluster.get_status()["usable_capacity_bytes"]
-    assert usable_bytes == pytest.approx(5 / 6 * 2 / 3 * 4 * 32 * MIB / 2, rel=0.001)
-    assert 0.7 * usable_bytes < size * len(infos) <= usable_bytes + 2 * size
+    assert usable_bytes == pytest.approx(5 / 6 * 2 / 3 * 4 * 74 * MIB / 2, rel=0.001)
+    assert 0.82 * usable_bytes < size * len(infos) <= usable_bytes + 2 * size
     for node in cluster.get_status()["nodes"]:
-        assert node["disk_used_bytes"] <= 32 * MIB
+        assert node["disk_used_bytes"] <= 74 * MIB
 
     consumer = cluster.connect("n1")
     for info in infos:
@@ -123,6 +123,33 @@ def test_repair_that_cannot_finish_leaves_capacity_for_the_next_stage(start_clus
     cluster.nodes[3].wait_for_state("dead")
     assert put_until_backpressure(client, "snapshot/0", MIB)[0] == []
     check_payload(client, put_payload(client, "reduced/0", 1, MIB))
+
+
+@pytest.mark.tmpfs
+@pytest.mark.parametrize(
+    ("space_options", "stream_options", "size"),
+    [
+        (SMALL_NODE, {}, MIB),
+        (SMALL_NODE, {}, 48 * KIB),
+        ({"max_copies": 64}, {}, 10),
+        ({"shards": 1, "shard_memory": "128KiB"}, {}, 10),
+        ({}, {"max_bytes": 10 * MIB}, MIB),
+    ],
+    ids=["large_objects", "small_objects", "copy_limit", "shard_memory", "quota"],
+)
+def test_first_attempt_commits_or_gets_backpressure(
+    start_cluster, space_options, stream_options, size
+):
+    """These puts have no `sequence` and are not repeated, unlike those of put_unless_full."""
+    client = start_cluster(3, **space_options).connect("n0")
+    client.create_stream("snapshot", **stream_options)
+    infos, refusal_count = [], 0
+    while refusal_count < 4:
+        try:
+            infos.append(put_payload(client, "snapshot/0", len(infos), size, timeout=3))
+        except rostrum.BackpressureError:
+            refusal_count += 1
+    assert client.stat("snapshot/0").version == len(infos)  # No refused put has committed.
 
 
 def test_quota_limits_one_stream_across_shards_and_nodes(start_cluster):

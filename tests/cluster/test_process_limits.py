@@ -98,6 +98,7 @@ def test_small_objects_get_backpressure_before_the_memory_limit(create_cluster):
         names = [f"data/{index}" for index in range(16)]
         with concurrent.futures.ThreadPoolExecutor(len(names)) as executor:
             list(executor.map(put_until_refused, names))
+        assert all(node.is_running() for node in cluster.nodes)
         wait_for_problem(cluster, "memory limit")
         assert cluster.get_status()["versions"]["live"] > 20_000
         assert all(client.get(name, version=1).data == bytes(10) for name in names)

@@ -2,6 +2,7 @@
 
 import hashlib
 import itertools
+import time
 from typing import NamedTuple
 
 import rostrum
@@ -11,6 +12,7 @@ from recording_client import LARGE_NAME, LARGE_SIZE, check_result, generate_payl
 RECIPE = "expand"
 INPUT_SIZES = range(100, 8_000)
 OUTPUT_SIZES = range(200_000, 400_000)
+LATE_ANSWER_SECONDS = 0.4  # A tenth of the default `failure_timeout`.
 
 
 def compute_digest(chunks):
@@ -108,9 +110,13 @@ class LineageSpace:
         """A put takes replicas if a shard answers late. Such a version is retired and replaced."""
 
         def put_with_lineage_protection():
-            put = self.put_output(name, inputs)
+            lineage = self.make_lineage(name, inputs)
+            start_time = time.monotonic()
+            put = self.put_with_lineage(lineage)
             if put.protection == "lineage":
                 return put
+            put_seconds = time.monotonic() - start_time
+            assert put_seconds >= LATE_ANSWER_SECONDS, f"{name} took replicas without a late answer"
             self.retire_version(put)
             return None
 

@@ -392,6 +392,23 @@ class DatasetTest(ClientTestCase):
         self.put_steps([24])
         assert list_steps(batches) == [24]
 
+    def test_wrapped_epochs_continue_after_an_empty_first_one(self):
+        self.recreate_stream([])
+        dataset, epochs = self.create_dataset(), []
+        batches = dataset.load_batches(idle_timeout=0)
+        for steps in ([], [1, 2], [], [3, 4]):
+            self.put_steps(steps)
+            pairs = list(pair for pair in batches)
+            dataset.commit(batch_id for batch_id, _ in pairs)
+            epochs.append(list_steps(pairs))
+        assert epochs == [[], [1, 2], [], [3, 4]]
+
+    def test_iter_of_a_running_epoch_repeats_no_batch(self):
+        epoch, steps = iter(self.create_dataset().load_batches(idle_timeout=0)), []
+        for _ in range(12):
+            steps += list_steps(itertools.islice(epoch, 2))  # Each islice calls iter(epoch).
+        assert (steps, list(epoch)) == (list(range(24)), [])
+
     def test_each_call_has_its_own_batch_size(self):
         dataset = self.create_dataset()
         dataset.commit([next(iter(dataset.load_batches(2)))[0]])

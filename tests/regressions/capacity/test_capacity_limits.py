@@ -8,13 +8,7 @@ import subprocess
 import pytest
 
 import rostrum
-from payloads import (
-    MIB,
-    check_payload,
-    put_payload,
-    put_payload_unless_full,
-    put_until_backpressure,
-)
+from payloads import MIB, check_payload, put_payload, put_until_backpressure
 from restarts import resume_space
 
 
@@ -77,7 +71,7 @@ def test_repair_leaves_capacity_for_a_first_output(start_cluster):
     cluster.nodes[3].kill()
     cluster.nodes[3].wait_for_state("dead")
     put_until_backpressure(client, "data/0", MIB // 8, timeout=3)  # Repair fills the other nodes.
-    put_payload_unless_full(client, "model", 0, 9 * MIB // 2, timeout=3)
+    put_payload(client, "model", 0, 9 * MIB // 2, timeout=3)
 
 
 def test_durable_output_fits_beside_inputs_beyond_the_ram(start_cluster):
@@ -85,4 +79,4 @@ def test_durable_output_fits_beside_inputs_beyond_the_ram(start_cluster):
     client = cluster.connect()
     client.create_stream("output", durability="disk")
     put_until_backpressure(client, "data/0", 17 * MIB, timeout=5)
-    put_payload_unless_full(client, "output/0", 0, 2 * MIB, timeout=5)
+    put_payload(client, "output/0", 0, 2 * MIB, timeout=5)

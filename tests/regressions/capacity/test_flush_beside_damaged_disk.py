@@ -30,7 +30,7 @@ def test_flush_keeps_the_last_intact_replica(create_cluster):
         assert spilled_infos
         for node in cluster.nodes:
             node.process.terminate()
-        print([node.wait_for_exit() for node in cluster.nodes])
+        assert all(node.wait_for_exit() > 0 for node in cluster.nodes)  # No flush is complete.
 
         resume_space(cluster)
         assert [info.name for info in list_lost_versions(cluster.connect(), spilled_infos)] == []

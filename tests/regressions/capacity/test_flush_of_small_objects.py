@@ -7,7 +7,7 @@ from restarts import resume_space
 
 def test_flush_saves_every_small_version(create_cluster):
     object_size = 20 * KIB
-    cluster = create_cluster(3, ram="32MiB", shards=1)
+    cluster = create_cluster(3, ram="40MiB", shards=1)
     with start_on_ext4(cluster, "132M", "-O", "^has_journal", "-N", "256"):
         producers = [node.connect() for node in cluster.nodes]
         infos = [
@@ -20,8 +20,7 @@ def test_flush_saves_every_small_version(create_cluster):
         shrink_filesystems(cluster, 90 * MIB)  # A flush then has as much space as on 36 MiB.
         for node in cluster.nodes:
             node.process.terminate()
-        for node in cluster.nodes:
-            node.wait_for_exit()
+        assert all(node.wait_for_exit() > 0 for node in cluster.nodes)  # No flush is complete.
 
         resume_space(cluster)
         lost_count = len(list_lost_versions(cluster.connect(), infos))

@@ -1,5 +1,6 @@
 """An early rank that fills the space leaves the others enough to complete the retained steps."""
 
+import functools
 import itertools
 
 import pytest
@@ -17,19 +18,17 @@ def put_late_ranks(start_cluster, rank_count, fast_rank_groups=([0],), keep_step
     run = client.begin_run("field", name_count=rank_count)
     next_steps = [0] * rank_count
 
-    def put_next_step(rank, timeout):
-        put_unless_full(
-            client, f"field/{rank}", bytes(SIZE), step=next_steps[rank], run=run.id, timeout=timeout
-        )
+    def put_next_step(rank, put, timeout):
+        put(f"field/{rank}", bytes(SIZE), step=next_steps[rank], run=run.id, timeout=timeout)
         next_steps[rank] += 1
 
     for ranks in fast_rank_groups:
         with pytest.raises(rostrum.BackpressureError):
             for rank in itertools.cycle(ranks):
-                put_next_step(rank, timeout=2)
+                put_next_step(rank, functools.partial(put_unless_full, client), timeout=2)
     for step, rank in itertools.product(range(10), range(rank_count)):
         if next_steps[rank] == step:  # A fast rank repeats its refused put once that is due.
-            put_next_step(rank, timeout=15)
+            put_next_step(rank, client.put, timeout=15)
 
 
 def test_seven_late_ranks_progress(start_cluster):

@@ -44,4 +44,4 @@ def test_next_stage_can_put_while_the_last_node_stays_down(start_cluster):
         node.start()
     cluster.nodes[2].terminate()
     time.sleep(40)  # Over 30 times `failure_timeout`.
-    put_unless_full(cluster.connect("n0"), "reduced", bytes(MIB), timeout=5)
+    cluster.connect("n0").put("reduced", bytes(MIB), timeout=5)

@@ -34,16 +34,16 @@ def test_one_rank_omits_one_step(start_cluster):
 def test_slow_ranks_with_larger_objects_catch_up_after_a_restart(start_cluster):
     client, run = begin_run(start_cluster, 4, keep_steps=1, max_bytes=20 * MB)
 
-    def put_step(rank, step, timeout=60):
+    def put_step(rank, step):
         data = bytes(MB if rank else 300_000)
-        put_unless_full(client, f"state/{rank}", data, step=step, run=run, timeout=timeout)
+        client.put(f"state/{rank}", data, step=step, run=run, timeout=60)
 
     for rank in range(4):
         put_step(rank, 1)
     run = client.begin_run("state", name_count=4).id
     with contextlib.suppress(rostrum.BackpressureError):
         for step in itertools.count(2):
-            put_step(0, step, timeout=5)
+            put_unless_full(client, "state/0", bytes(300_000), step=step, run=run, timeout=5)
     for step, rank in itertools.product([2, 3, 4], [1, 2, 3]):
         put_step(rank, step)
 

@@ -1,5 +1,7 @@
 """`status` warns if the flushes of a host's nodes do not fit on their shared filesystem."""
 
+import time
+
 from mounts import mount_ext4
 from payloads import MIB, put_payload
 from versions import wait_for_problem
@@ -13,6 +15,9 @@ def check_flush_warning(cluster):
     for step in range(150):
         put_payload(clients[step % NODE_COUNT], f"snapshot/{step}", step, MIB)
     wait_for_problem(cluster, "flush")
+    time.sleep(5)  # The warning must last. A node reads its free space every 3 s.
+    problems = cluster.get_status()["problems"]
+    assert any("flush" in problem for problem in problems), problems
 
 
 def test_status_warns_that_the_flush_cannot_fit(create_cluster):

@@ -46,10 +46,13 @@ def test_full_space_restores_into_an_equal_one(disk_directory, limit_name):
         assert space.run("ls").stdout == listing
 
 
-def test_durable_stream_gets_the_disks_before_another(disk_directory):
+# Without capacity that is kept for repair, the volatile stream's spill alone can fill the disks.
+@pytest.mark.parametrize("tolerated_failures", [0, 1])
+def test_durable_stream_gets_the_disks_before_another(disk_directory, tolerated_failures):
     checkpoint = disk_directory / "checkpoint"
     with open_local_space(disk_directory / "job") as space:
         up_command = ["up", "--nodes=3", "--shards=1", "--ram=24MB", "--disk=8MB"]
+        up_command += [f"--tolerated-failures={tolerated_failures}"]
         up_command += ["--data-dir", space.data_directory]
         space.run(*up_command)
         with rostrum.connect(space.path) as client:

@@ -1,21 +1,31 @@
 """An object that exceeds the arena and a durable stream share the disks of a restored space."""
 
+import itertools
+
 import pytest
 
 import rostrum
-from local_space import open_local_space
+from backpressure import put_unless_full
+from local_space import LocalSpace, open_local_space
 
 
+# Without replicas a node's limit is its whole disk, so the model fits only if it is restored first.
 @pytest.mark.parametrize(
-    ("node_count", "model_bytes", "sample_count", "disk"),
-    [(5, 50_000_000, 1450, "87MB"), (3, 40_000_000, 750, "103MB")],
+    ("node_count", "tolerated_failures", "model_bytes", "sample_count", "disk"),
+    [
+        (5, 1, 50_000_000, 1450, "87MB"),
+        (3, 1, 40_000_000, 750, "103MB"),
+        (5, 0, 50_000_000, 3900, "64MB"),
+        (3, 0, 40_000_000, 2300, "64MB"),
+    ],
 )
 def test_both_fit_in_limits_that_they_fill_to_80_percent(
-    disk_directory, node_count, model_bytes, sample_count, disk
+    disk_directory, node_count, tolerated_failures, model_bytes, sample_count, disk
 ):
     checkpoint = disk_directory / "checkpoint"
     with open_local_space(disk_directory / "job") as space:
         up_command = ["up", "--nodes", node_count, "--shards=1", "--ram=16MB"]
+        up_command += [f"--tolerated-failures={tolerated_failures}"]
         up_command += ["--data-dir", space.data_directory]
         space.run(*up_command, "--disk=256MB")  # The puts fit wherever they are placed.
         with rostrum.connect(space.path) as client:
@@ -91,9 +101,9 @@ def test_large_replicas_outnumber_the_nodes(disk_directory):
 def test_large_durable_object_does_not_change_the_order(disk_directory):
     checkpoint = disk_directory / "checkpoint"
     with open_local_space(disk_directory / "job") as space:
-        up_command = ["up", "--nodes=3", "--shards=1", "--ram=32MB", "--disk=148MB"]
+        up_command = ["up", "--nodes=3", "--shards=1", "--ram=32MB"]
         up_command += ["--data-dir", space.data_directory]
-        space.run(*up_command)
+        space.run(*up_command, "--disk=256MB")  # The puts fit wherever they are placed.
         with rostrum.connect(space.path) as client:
             client.create_stream("samples", durability="disk")
             client.put("samples/big", bytes(17_000_000))
@@ -104,4 +114,28 @@ def test_large_durable_object_does_not_change_the_order(disk_directory):
                 client.put("field/0", bytes(size), step=step, run=run.id)
         space.run("checkpoint", checkpoint)
         space.run("down", "--discard")
-        space.run(*up_command, "--restore", checkpoint, "--timeout=30s")
+        space.run(*up_command, "--disk=148MB", "--restore", checkpoint, "--timeout=30s")
+
+
+@pytest.mark.parametrize("tolerated_failures", [0, 1])
+@pytest.mark.parametrize("large_sizes", [[17_000_000], [26_000_000], [17_000_000] * 2], ids=str)
+def test_full_space_with_large_objects_restores_into_an_equal_one(
+    disk_directory, large_sizes, tolerated_failures
+):
+    checkpoint = disk_directory / "checkpoint"
+    options = {"ram": "32MB", "disk": "80MB", "shards": 1, "tolerated_failures": tolerated_failures}
+    with LocalSpace(disk_directory, nodes=3, **options) as space:
+        space.start()
+        clients = [space.connect(name) for name in space.list_nodes()]
+        clients[0].create_stream("samples", durability="disk")
+        for size, client in zip(large_sizes, clients, strict=False):
+            client.put("model", bytes(size))
+        with pytest.raises(rostrum.BackpressureError):
+            for index, client in enumerate(itertools.cycle(clients)):
+                put_unless_full(client, f"samples/{index % 8}", bytes(500_000))
+        listing = space.run("ls").stdout
+        space.run("checkpoint", checkpoint)
+        space.run("down", "--discard")
+
+        space.start("--restore", checkpoint, "--timeout=30s")
+        assert space.run("ls").stdout == listing

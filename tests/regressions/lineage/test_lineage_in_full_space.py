@@ -19,10 +19,14 @@ def expand_input(inputs, parameters):
     return digest * (parameters["size"] // len(digest))
 
 
-def put_output(client, name, inputs, index, size=MIB, recipe="expand", timeout=30):
+def put_output(client, name, inputs, index, size=MIB, recipe="expand", timeout=None):
+    """A `timeout` is for a put that fills the space. Without it, any refusal raises."""
     parameters = {"index": index, "size": size}
     lineage = rostrum.Lineage(recipe, [(item.name, item.version) for item in inputs], parameters)
-    return put_unless_full(client, name, expand_input(inputs, parameters), timeout, lineage=lineage)
+    data = expand_input(inputs, parameters)
+    if timeout is None:
+        return client.put(name, data, lineage=lineage)
+    return put_unless_full(client, name, data, timeout, lineage=lineage)
 
 
 def start_space(start_cluster, ram_mib=16, disk_mib=48):
@@ -180,10 +184,12 @@ def delete_shared_inputs(start_cluster, drains_spare_nodes=False):
     with contextlib.suppress(rostrum.BackpressureError):
         while not drains_spare_nodes or len(infos) < 54:
             info = put_output(producers[len(infos) % 3], "output", inputs, len(infos), timeout=5)
-            if info.protection == "lineage":
+            # A slow shard makes a put take replicas, and so does a nearly full space every time.
+            if info.protection == "lineage" or not drains_spare_nodes:
                 infos.append(info)
-            else:  # A slow shard makes a put take replicas.
+            else:
                 clients[0].retire(info.name, info.version)
+    assert any(info.protection == "lineage" for info in infos)
     for node in spare_nodes:
         cluster.run_cli("drain", node.name)
     clients[0].delete_stream("snapshot")
@@ -199,9 +205,15 @@ def test_pinned_inputs_are_reported_and_freed_as_outputs_retire(start_cluster):
     cluster.wait_for_status(
         lambda status: "lineage pins 47.2 MB" in str(status["problems"]), timeout=60
     )
-    for info in infos[:-6]:
+    for info in infos[:-15]:
         client.retire(info.name, info.version)
     cluster.wait_for_status(is_replicated, timeout=60)
+    # The inputs' 90 MiB are free. An output's first holder may still count its missing replica.
+    cluster.wait_for_status(
+        lambda status: round(sum(node["replica_bytes"] for node in status["nodes"]) / MIB) <= 45
+    )
+    for info in infos[-15:-6]:
+        client.retire(info.name, info.version)
     client.put("output", bytes(4 * MIB))
 
 

@@ -27,9 +27,8 @@ def put_output(client, name, index, size=MIB, seconds=0):
     return client.put(name, compute_output(parameters), lineage=lineage)
 
 
-@pytest.mark.parametrize(
-    ("max_plain_count", "is_removed"), [(23, False), (23, True), (1000, False)]
-)
+@pytest.mark.parametrize("is_removed", [False, True])
+@pytest.mark.parametrize("max_plain_count", [23, 1000])
 def test_outputs_are_readable_after_one_failure(start_cluster, max_plain_count, is_removed):
     cluster = start_cluster(
         3, rack_count=3, ram="16MiB", disk="80MiB", failure_timeout="1s", worker_timeout="3s"

@@ -69,8 +69,6 @@ def test_acknowledged_fast_rank_leaves_the_slow_ranks_reserve(start_cluster, gro
         for name in fast_names:
             if clients[0].stat(name).step < step:  # The fastest rank may have left it no capacity.
                 clients[0].put(name, bytes(MIB // 2), step=step, run=run, timeout=30)
-        info = put_unless_full(
-            clients[0], "sim/slow", bytes(MIB // 2), timeout=5, step=step, run=run
-        )
+        info = clients[0].put("sim/slow", bytes(MIB // 2), step=step, run=run, timeout=5)
         for name, group in itertools.product(names, groups):
             clients[0].ack(name, info.version, group)
