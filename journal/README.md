@@ -95,6 +95,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 
 - [Moving chunks between nodes](bulk-transfer.md)
 - [Send method, streams, chunks, burst order and pages](send-path.md)
+- [Chunks choose their path: holders, detours and link scheduling](chunk-paths.md)
 - [Hand-offs beside a broadcast](background-traffic.md)
 - [Serving hundreds of simultaneous readers](fan-in.md)
 - [CPU time per delivered byte](cpu-per-byte.md)
@@ -134,6 +135,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Baseline](baseline.md)
 - [Measuring hand-offs without disturbing them](benchmark-method.md)
 - [The limit that `bench campaign` reports](campaign-limit.md)
+- [Where the time goes on 50 machines](time-on-50-machines.md)
 - [What timing every operation found](every-operation.md)
 - [The campaign at a thousand nodes](campaign-on-one-machine.md)
 - [The campaign on separate machines](separate-machines.md)
@@ -149,9 +151,11 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Checking the promises from outside](independent-check.md)
 - [Independent checks of 0.3](independent-checks-of-0.3.md)
 - [The last checks of 0.3](last-check-of-0.3.md)
+- [An independent check of the new features of 0.4](checks/new-features-0.4.md)
 - [New seeds of the fault pairs](fault-pair-seeds-of-0.3.md)
 - [The fault tests missed three kinds of bug](checker-cases-for-rollbacks-and-recovery.md)
 - [An independent review of changed tests and exemptions](changed-tests-review.md)
+- [Changed tests of runs, delivery and transfers in 0.4](checks/delivery-tests-0.4.md)
 - [Independent review of deletions, node exits and successful exits](destructive-paths-review.md)
 - [Review of the changed tests and documents](review-of-the-later-changes.md)
 - [Contradictions and weaker promises in the manual](review-of-the-manual.md)

@@ -24,6 +24,7 @@ struct TransferResources {
   const std::shared_ptr<LinkScheduler> uplink;
   const std::shared_ptr<LinkScheduler> downlink;
   ChunkWriter writer;
+  std::atomic<TimePoint> last_crowded_time{};  // See RouteTable::IsLinkCrowded.
   // Each includes the relayed bytes.
   std::atomic<uint64_t> sent_bytes = 0;
   std::atomic<uint64_t> received_bytes = 0;
@@ -32,7 +33,8 @@ struct TransferResources {
 
 // Returns the request with which a source waits for its uplink before it sends chunk `index`.
 LinkScheduler::Request MakeUplinkRequest(const ObjectDescriptor& object, uint32_t index,
-                                         TrafficClass traffic_class, bool is_from_holder);
+                                         TrafficClass traffic_class, bool is_from_holder,
+                                         bool holds_share);
 
 // The policy of every transfer: sources, failover, detours and scheduling. A subclass supplies the
 // ChunkTransport, and serves the other nodes' reads from `resources`.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -25,6 +26,7 @@ struct FetchServices {
   ChunkWriter& writer;
   LinkScheduler& downlink;
   RouteTable& routes;
+  std::atomic<TimePoint>& last_crowded_time;
 };
 
 // The connections of one fetch on one route, with their batches and measured rates.
@@ -108,6 +110,7 @@ class FetchPath {
   size_t ChooseBatchSize() const;
   // Returns the connection with the least backlog, among those that may take a batch.
   Connection* FindConnectionWithRoom();
+  bool IsLimitedByReader() const;
   double EstimateSeconds(uint64_t byte_count) const;
   bool AcquireGrant(Connection& connection, uint64_t byte_count);
   void StartBatch(Connection& connection, ChunkBatch batch);

@@ -155,6 +155,26 @@ TEST_P(ChunkFetcherTest, BurstsStayLevelOverACutPath) {
   for (int burst = 0; burst < 6; ++burst) EXPECT_LT(RunBurst(burst_), kMaxBurstSeconds) << burst;
 }
 
+TEST_P(ChunkFetcherTest, AFetchReturnsToADirectPathThatWasCutForAWhile) {
+  const ObjectDescriptor object = StoreObject({1}, 15 * kFetchedBytes);
+  for (uint32_t relay = 2; relay < kFetcherCount; ++relay)
+    nodes_[relay].transfer.SetLinkRate(kFullRate / 20);
+  network_.BlockLink(NodeId{1}, NodeId{kReader});
+  const Future<Outcome> outcome = StartFetch(kReader, object, {.sources = {NodeId{1}}});
+  loop_.RunFor(1s);
+  network_.HealPartitions();
+  // The direct path needs 3 s, and two detours 30 s.
+  EXPECT_LT(WaitForSuccess(outcome), 5);
+}
+
+TEST_P(ChunkFetcherTest, BackgroundFillsAnIdleLinkWithARoundTripOf10Milliseconds) {
+  network_.SetLinkDelay(NodeId{1}, NodeId{kReader}, 5ms);
+  network_.SetLinkDelay(NodeId{kReader}, NodeId{1}, 5ms);
+  const ObjectDescriptor object = StoreObject({1}, 10 * kFetchedBytes);
+  const FetchOptions options{.traffic_class = TrafficClass::kBackground, .holders = {NodeId{1}}};
+  EXPECT_LT(WaitForSuccess(StartFetch(kReader, object, options)), 1.2 * 2);
+}
+
 TEST_P(ChunkFetcherTest, ARememberedDetourStartsAtOnceAndEndsWhenThePathRecovers) {
   network_.SetPathRate(NodeId{1}, NodeId{kReader}, kFullRate / 20);
   EXPECT_LT(RunBurst({{1, kReader}}), 0.6);
@@ -188,6 +208,16 @@ TEST_P(ChunkFetcherTest, FullLinksCarryFewExtraBytes) {
               5 * pairs.size() * kFetchedBytes * 105 / 100);
   }
   for (const FetcherNode& node : nodes_) EXPECT_TRUE(node.transfer.ListSlowPaths().empty());
+}
+
+TEST_P(ChunkFetcherTest, LossesOnACrowdedLinkStartNoDetour) {
+  plane_.loss_probability = 0.05;
+  std::vector<Future<Outcome>> outcomes;
+  for (uint32_t source = 1; source < kFetcherCount; ++source)
+    outcomes.push_back(StartFetch(kReader, StoreObject({source}), {.sources = {NodeId{source}}}));
+  ASSERT_TRUE(loop_.RunUntil(
+      [&] { return std::ranges::any_of(outcomes, &Future<Outcome>::IsReady); }, 60s));
+  EXPECT_EQ(SumCounter(&TransferCounters::relayed_bytes), 0);
 }
 
 TEST_P(ChunkFetcherTest, ASourceThatWaitsForItsProducerGetsNoDetour) {
@@ -238,6 +268,36 @@ TEST_P(ChunkFetcherTest, ALongRoundTripDoesNotLimitTheRate) {
   EXPECT_LT(WaitForSuccess(StartFetch(kReader, object, {.sources = {NodeId{1}}})), 1.2 * 2);
 }
 
+TEST_P(ChunkFetcherTest, ConcurrentBackgroundFetchesFillALinkWithALongRoundTrip) {
+  network_.SetLinkDelay(NodeId{1}, NodeId{kReader}, 5ms);
+  network_.SetLinkDelay(NodeId{kReader}, NodeId{1}, 5ms);
+  std::vector<ObjectDescriptor> objects(5);
+  for (ObjectDescriptor& object : objects) object = StoreObject({1}, 2 * kFetchedBytes);
+  const FetchOptions options{.traffic_class = TrafficClass::kBackground, .holders = {NodeId{1}}};
+  std::vector<Future<Outcome>> outcomes;
+  outcomes.reserve(objects.size());
+  for (const ObjectDescriptor& object : objects)
+    outcomes.push_back(StartFetch(kReader, object, options));
+  for (const Future<Outcome>& outcome : outcomes) EXPECT_LT(WaitForSuccess(outcome), 1.2 * 2);
+}
+
+TEST_P(ChunkFetcherTest, BackgroundQueuesLittleAtASlowLink) {
+  constexpr uint64_t kRate = 25'000'000;
+  network_.SetLinkRate(NodeId{kReader}, kRate);
+  for (uint32_t holder = 1; holder <= 8; ++holder) {
+    network_.SetLinkRate(NodeId{holder}, kRate);
+    StartFetch(kReader, StoreObject({holder}),
+               {.traffic_class = TrafficClass::kBackground, .holders = {NodeId{holder}}});
+  }
+  Duration max_delay{};
+  while (tasks_.GetTaskCount() > 0) {
+    loop_.RunFor(1ms);
+    max_delay = std::max(
+        max_delay, loop_.GetTimeUntil(network_.ReserveTransmission(NodeId{9}, NodeId{kReader}, 0)));
+  }
+  EXPECT_LT(ToSeconds(max_delay), 0.016);
+}
+
 TEST_P(ChunkFetcherTest, BackgroundTakesWhatTheForegroundLeavesAndYieldsOnAFullLink) {
   const FetchOptions background{.traffic_class = TrafficClass::kBackground, .holders = {NodeId{1}}};
   const uint64_t size = 5 * kFetchedBytes;
@@ -249,6 +309,21 @@ TEST_P(ChunkFetcherTest, BackgroundTakesWhatTheForegroundLeavesAndYieldsOnAFullL
     EXPECT_LT(WaitForSuccess(foreground), 1.15 / foreground_share);
     EXPECT_LT(background_seconds, foreground_share < 1 ? 1.2 / (1 - foreground_share) : 2.1);
   }
+}
+
+TEST_P(ChunkFetcherTest, APutThatQueuesAtItsConsumerHoldsNoShareOfItsSource) {
+  // Each background reader is as slow as the put, so their rates do not show that there is room.
+  const FetchOptions background{.traffic_class = TrafficClass::kBackground, .holders = {NodeId{1}}};
+  const ObjectDescriptor model = StoreObject({1});
+  const std::vector<uint32_t> readers = {5, 6, 7};
+  std::vector<Future<Outcome>> outcomes;
+  outcomes.reserve(readers.size());
+  for (const uint32_t reader : readers) {
+    nodes_[reader].transfer.SetLinkRate(kFullRate / 4);
+    outcomes.push_back(StartFetch(reader, model, background));
+  }
+  EXPECT_LT(RunBurst(burst_), 0.85);
+  for (const Future<Outcome>& outcome : outcomes) EXPECT_LT(WaitForSuccess(outcome), 1.5 * 0.8);
 }
 
 class RandomChunkFetcherTest : public ChunkFetcherTest {
