@@ -155,6 +155,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [New seeds of the fault pairs](fault-pair-seeds-of-0.3.md)
 - [The fault tests missed three kinds of bug](checker-cases-for-rollbacks-and-recovery.md)
 - [An independent review of changed tests and exemptions](changed-tests-review.md)
+- [Changed tests of capacity, test helpers and datasets in 0.4](checks/capacity-tests-0.4.md)
 - [Changed tests of runs, delivery and transfers in 0.4](checks/delivery-tests-0.4.md)
 - [Independent review of deletions, node exits and successful exits](destructive-paths-review.md)
 - [Review of the changed tests and documents](review-of-the-later-changes.md)
