@@ -13,7 +13,7 @@ Verdicts without a measurement come from reading.
 | `put_unless_full` as a fill | It adds a `sequence` and repeats undecided outcomes. No fill showed any more that a plain put ends with `BackpressureError` at its first attempt. | `test_first_attempt_commits_or_gets_backpressure` does, for five limits. The fills stay: a repeated refusal only leaves the space fuller. |
 | `put_dependent_output` | Any put could take replicas for 10 s. | Only one that lasted a tenth of `failure_timeout`, which is the documented cause. |
 | `test_restore_of_oversized_objects` | With the scaled disks, **no test failed when oversized objects lost their priority**. | Two cases without replicas, where the limit is the whole disk, failed 4 of 4 runs with that mutation. Six new cases restore a really full space with large objects. |
-| `test_eviction_after_restarted_workers` (3 tests) | Deleted with eviction, although each also promised that reads finish. | They are `test_reads_after_restarted_workers`, and no longer tolerate `UnavailableError`. |
+| `test_eviction_after_restarted_workers` (3 tests) | Deleted with eviction, although each also promised that reads finish. | They are `test_reads_after_restarted_workers`, and no longer tolerate `UnavailableError`. One puts 12 outputs instead of 14, which its holder can count. |
 | `test_pinned_inputs_are_reported_and_freed_as_outputs_retire` | It kept 6 outputs instead of 15. Its last put of 4 MiB instead of 16 showed little about the inputs. | 15 outputs, and `replica_bytes` must show that the inputs are free. |
 | `test_full_space_refuses_puts_and_keeps_every_version` | It required 70% of the usable capacity, where 70% of both tiers had been 82%. | 82%, with the node limit of 0.3. |
 | `test_flush_saves_every_small_version` | Spill had taken the space before the filesystem shrank: the flush had 33 to 36 MiB for each node, against 31. | A larger arena gives 29 to 31 MiB. This test and `test_flush_keeps_the_last_intact_replica` assert that every flush is incomplete. |

@@ -38,8 +38,9 @@ def test_regenerated_outputs_of_another_recipe_keep_their_copies(start_cluster):
         clients[2].retire(info.name, info.version)
         return None
 
-    infos = {"expand": [put_output(clients[2], "output/0", [source], index) for index in range(7)]}
-    infos["other"] = [cluster.wait_until(put_other_output) for _ in range(7)]
+    # With their missing replicas, twelve outputs take 24 MiB of the holder's limit of 30 MiB.
+    infos = {"expand": [put_output(clients[2], "output/0", [source], index) for index in range(6)]}
+    infos["other"] = [cluster.wait_until(put_other_output) for _ in range(6)]
     with contextlib.suppress(rostrum.BackpressureError):
         for client in itertools.cycle(clients):
             put_unless_full(client, "output/plain", bytes(MIB))
