@@ -232,6 +232,9 @@ void Connection::HandleSilence() {
         IsLocalNodeRunnable(socket_.descriptor())) {
       return;
     }
+    // The node may have replied and gone to sleep since the socket was read.
+    pollfd input{.fd = socket_.descriptor(), .events = POLLIN};
+    if (PollDescriptors({&input, 1}, Duration::zero())) return;
     MarkFailed(fmt::format("no reply for {} s", ToSeconds(liveness_.silence_timeout)));
   } else if (action == SilenceDetector::Action::kSendPing) {
     SendPing();
