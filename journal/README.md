@@ -135,6 +135,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Baseline](baseline.md)
 - [Measuring hand-offs without disturbing them](benchmark-method.md)
 - [The limit that `bench campaign` reports](campaign-limit.md)
+- [What the changes of 0.4 gain together on one machine](levelling-on-one-machine.md)
 - [Where the time goes on 50 machines](time-on-50-machines.md)
 - [What timing every operation found](every-operation.md)
 - [The campaign at a thousand nodes](campaign-on-one-machine.md)

@@ -8,7 +8,7 @@ separate machines, whose paths are slow for reasons that we did not model? 50 ma
 
 ## Answer
 
-**The 90% is level and within twice the limit's. The last is not.** At 300 MB it fell up to 26 s behind, on the two producers of one machine that had
+**The 90% is level, at 1.3 to 2.2 times the limit's. The last is not.** At 300 MB it fell up to 26 s behind, on the two producers of one machine that had
 a third of its CPU time. At 200 MB nothing grows, and the worst hand-off was 9.0 s, against 23.2 s with 0.3 on the same machines.
 
 ## Method

@@ -1,0 +1,41 @@
+# What detours, the assigner and the hedge rule gain together on one machine
+
+`benchmarks/uneven_campaigns.py --jobs 14`, then the loopback benchmarks, on an otherwise idle 32-core AMD EPYC virtual machine on a shared host. Three alternating runs each of
+9ca63a9 and of the policies of 0.3 with the same benchmark. The host withheld the virtual CPUs for 2 to 25 s of the old runs and for 20 to 121 s of the new ones,
+so the comparison is biased against the new code by an unknown amount. Fourteen spaces at once also disturb one another. The entries on
+[chunk paths](chunk-paths.md), the [assigner](group-assigner.md) and [hedging](put-hedging.md) have what each gains by itself. The figures of the new code's
+uneven cases are in [the manual](../docs/performance.md#uneven-networks-and-slow-parts).
+
+| Worst hand-off of bursts 6 to 16, in seconds | Limit | 0.3 |
+| --- | ---: | --- |
+| Even links | 0.80 | 1.99, 1.94, 2.11 |
+| Links from 0.5x to 1.5x | 0.89 | 8.6, 14.3, 9.3 |
+| Two zones | 0.90 | 14.2, 20.8, 15.6 |
+| 15% slow paths | 0.80 | 42.5, 39.6, 35.3 |
+| 5% cut paths | 0.80 | 2.2, 3.7, 2.0 |
+| A slow link | 1.00 | 60, 20, 52 |
+| A lossy link | 0.80 | 25.7, 15.4, 32.7 |
+| Only small packets | | Never finished |
+| Cut from a leader | 0.80 | 2.8, 0.9, 4.0 |
+| A throttled node | 0.80 | 2.7, 2.0, 2.0 |
+| A frozen member | 1.00 | 12.2, 12.7, 12.0 |
+| A member is killed; leaves; is 40% slower | 0.84; 0.84; 0.78 | 2.0 to 2.5, growing |
+
+| Loopback | 0.3 | 9ca63a9 |
+| --- | --- | --- |
+| 300 MB hand-off, p50 in ms | 28.1, 29.4, 30.3 | 30.0, 32.1, 35.6 |
+| 30 MB | 7.1, 6.1, 7.1 | 6.4, 7.1, 7.3 |
+| 1 MB | 2.9, 2.9, 3.2 | 2.7, 2.9, 3.1 |
+| 4 KiB | 2.1, 1.8, 1.9 | 1.7, 1.9, 2.1 |
+| 4 saturated pairs of 30 MB, GB/s | 9.3, 10.5, 10.3 | 10.1, 9.3, 7.1 |
+| The same, CPU-s/GB | 1.62, 1.62, 1.56 | 1.72, 1.80, 1.74 |
+| The campaign, steady p50 in ms | 82, 83, 88 | 90, 97, 101 |
+| Its worst hand-off through a silent failure, in ms | 145, 133, 151 | 120, 149, 145 |
+| Small puts per second | 78,500, 68,300, 84,900 | 74,400, 81,700, 66,700 |
+
+## What got worse, or did not improve
+
+- **Large hand-offs on loopback take 7% to 17% longer**, and saturated pairs use 6% to 12% more CPU time. The cause is not traced.
+- **A throttled node costs more than before:** 3.1 to 5.3 s against 2.0 to 2.7, although `status` now names it.
+- **Two zones gain nothing.** Detours cannot avoid the shared link, and the assigner's rates belong to members, not to pairs.
+- **With only small packets, neither version finishes.** The faulty node's analysis rank probably cannot put its reduced object, and so never acknowledges. This was not traced.
