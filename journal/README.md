@@ -135,6 +135,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Baseline](baseline.md)
 - [Measuring hand-offs without disturbing them](benchmark-method.md)
 - [The limit that `bench campaign` reports](campaign-limit.md)
+- [What the changes of 0.4 gain together on one machine](levelling-on-one-machine.md)
 - [Where the time goes on 50 machines](time-on-50-machines.md)
 - [What timing every operation found](every-operation.md)
 - [The campaign at a thousand nodes](campaign-on-one-machine.md)
@@ -155,6 +156,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [New seeds of the fault pairs](fault-pair-seeds-of-0.3.md)
 - [The fault tests missed three kinds of bug](checker-cases-for-rollbacks-and-recovery.md)
 - [An independent review of changed tests and exemptions](changed-tests-review.md)
+- [Changed tests of capacity, test helpers and datasets in 0.4](checks/capacity-tests-0.4.md)
 - [Changed tests of runs, delivery and transfers in 0.4](checks/delivery-tests-0.4.md)
 - [Independent review of deletions, node exits and successful exits](destructive-paths-review.md)
 - [Review of the changed tests and documents](review-of-the-later-changes.md)
