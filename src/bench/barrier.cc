@@ -6,7 +6,7 @@
 namespace rostrum {
 
 Status Barrier::MarkArrival(const std::string& phase, const std::string& participant) {
-  return PutMarker(fmt::format("{}/{}/{}", stream_, phase, participant), "");
+  return PutMarker(fmt::format("{}/{}/{}", stream_, phase, participant), {});
 }
 
 Result<uint64_t> Barrier::CountArrivals(const std::string& phase, const std::string& prefix) {
@@ -28,18 +28,20 @@ Result<WallTime> Barrier::WaitForStartTime(Duration timeout) {
 }
 
 Status Barrier::PublishValue(const std::string& key, const nlohmann::json& value) {
-  return PutMarker(stream_ + '/' + key, value.dump());
+  return PutMarker(stream_ + '/' + key, nlohmann::json{{"value", value}}.dump());
 }
 
 Result<nlohmann::json> Barrier::WaitForValue(const std::string& key, Duration timeout) {
   const Result<Object> marker =
       client_.Get(stream_ + '/' + key, {.wait = true}, {timeout, call_.is_interrupted});
   ROSTRUM_RETURN_IF_ERROR(marker);
-  return nlohmann::json::parse(AsText(marker->bytes));
+  return nlohmann::json::parse(marker->info.attributes).at("value");
 }
 
-Status Barrier::PutMarker(const std::string& name, std::string_view text) {
-  return RetryTransientErrors([&] { return client_.Put(name, AsBytes(text), {}, call_); }).status();
+Status Barrier::PutMarker(const std::string& name, std::string attributes) {
+  const PutOptions options{.attributes = std::move(attributes)};
+  return RetryTransientErrors([&] { return client_.Put(name, ByteView(), options, call_); })
+      .status();
 }
 
 }  // namespace rostrum

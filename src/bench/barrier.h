@@ -25,7 +25,7 @@ auto RetryTransientErrors(Call call) {
 
 inline void SleepUntil(WallTime time) { std::this_thread::sleep_for(time - GetWallTime()); }
 
-// Synchronizes the processes of a run through small objects in one stream of the space, so that
+// Synchronizes the processes of a run through empty objects in one stream of the space, so that
 // their hosts need nothing else in common. These calls are not part of the history.
 class Barrier {
  public:
@@ -45,7 +45,7 @@ class Barrier {
   Result<nlohmann::json> WaitForValue(const std::string& key, Duration timeout = kNoTimeout);
 
  private:
-  Status PutMarker(const std::string& name, std::string_view text);
+  Status PutMarker(const std::string& name, std::string attributes);
 
   Client client_;
   std::string stream_;
