@@ -4,9 +4,11 @@
 #include <bit>
 #include <chrono>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "base/hash.h"
+#include "cluster/overlay.h"
 
 namespace rostrum {
 namespace {
@@ -18,6 +20,8 @@ constexpr double kDelayHalfLifeSeconds = 20;
 constexpr int kTimeoutSliceCount = 4;
 // One witness may have failed with the peer.
 constexpr size_t kWitnessCount = 2;
+// The neighbors with the lowest ids are a node's listeners. One may have a full link itself.
+constexpr size_t kListenerCount = 2;
 // The expected number of nodes that may probe one leader.
 constexpr size_t kLeaderWatcherCount = 32;
 
@@ -33,9 +37,9 @@ PeerProber::PeerProber(Rpc& rpc, const ClusterView& view, const FailureDetector&
       suspicion_timeout_(view.settings().GetSuspicionTimeout()),
       handlers_(rpc.dispatcher()) {
   handlers_.Register(this, &PeerProber::HandleWatchPeer);
-  handlers_.Register<PeerMessageNotice>([this](const PeerMessageNotice& notice) {
-    if (watch_end_times_.contains(notice.peer)) heard_peers_.insert(notice.peer);
-  });
+  handlers_.Register(this, &PeerProber::HandlePeerMessage);
+  handlers_.Register(this, &PeerProber::HandleInboundTransfer);
+  handlers_.Register(this, &PeerProber::HandleAwaitPeerMessage);
   handlers_.Register(this, &PeerProber::HandlePeerProbe);
   handlers_.Register(this, &PeerProber::HandleConfirmSilence);
 }
@@ -106,6 +110,23 @@ void PeerProber::HandleWatchPeer(const WatchPeerNotice& notice) {
   if (is_new) tasks_.Spawn(ProbeWhileWatched(notice.peer));
 }
 
+void PeerProber::HandlePeerMessage(const PeerMessageNotice& notice) {
+  if (watch_end_times_.contains(notice.peer)) heard_peers_.insert(notice.peer);
+  if (const auto entry = awaited_messages_.extract(notice.peer)) entry.mapped().SetValue(true);
+}
+
+// The connections to the neighbors are open, so these notices need nothing from the inbound link.
+void PeerProber::HandleInboundTransfer(const InboundTransferNotice& /*notice*/) {
+  for (const auto& [neighbor, link] : detector_.links() | std::views::take(kListenerCount))
+    rpc_.Send(neighbor, PeerMessageNotice{view_.local_node()});
+}
+
+Task<Result<bool>> PeerProber::HandleAwaitPeerMessage(AwaitPeerMessageRequest request) {
+  const Future<bool> message = awaited_messages_.try_emplace(request.peer, loop_).first->second;
+  const bool has_arrived = co_await message.Wait(loop_.MakeDeadline(request.timeout));
+  co_return has_arrived;
+}
+
 Task<> PeerProber::ProbeWhileWatched(NodeId peer) {
   while (!loop_.HasPassed(watch_end_times_.at(peer)) && ShouldProbe(peer)) {
     heard_peers_.erase(peer);
@@ -149,7 +170,17 @@ Task<> PeerProber::AskWitnesses(NodeId peer) {
       requests.Spawn(AskWitness(peer, neighbor, verdict));
     }
   }
+  const Future<bool> listener_reply(loop_);
+  if (view_.map().IsLive(peer, incarnation)) {
+    std::vector<NodeId> listeners = SelectNeighbors(view_.map(), peer);
+    std::ranges::sort(listeners);
+    listeners.resize(std::min(listeners.size(), kListenerCount));
+    for (const NodeId listener : listeners)
+      requests.Spawn(AskListener(peer, listener, listener_reply));
+  }
   const bool is_silent = co_await AwaitValue(verdict);
+  // A listener answers when the witnesses do, unless its new connection waits in this node's queue.
+  if (is_silent) co_await listener_reply.Wait(loop_.MakeDeadline(2 * GetTimeout(peer)));
   if (is_silent && heard_peers_.erase(peer) > 0) co_return co_await AskWitnesses(peer);
   if (is_silent && view_.map().IsLive(peer, incarnation)) on_silence_(peer);
 }
@@ -158,6 +189,14 @@ Task<> PeerProber::AskWitness(NodeId peer, NodeId witness, Future<bool> verdict)
   const ConfirmSilenceRequest request{peer, GetTimeout(peer)};
   const Result<bool> is_silent = co_await rpc_.Call(witness, request, kNoDeadline);
   if (is_silent.ok()) verdict.SetValue(*is_silent);
+}
+
+Task<> PeerProber::AskListener(NodeId peer, NodeId listener, Future<bool> reply) {
+  const AwaitPeerMessageRequest request{peer, GetTimeout(peer)};
+  const Result<bool> is_heard = co_await rpc_.Call(listener, request, kNoDeadline);
+  if (!is_heard.ok()) co_return;
+  if (*is_heard) heard_peers_.insert(peer);
+  reply.SetValue(*is_heard);
 }
 
 Task<Result<bool>> PeerProber::HandleConfirmSilence(ConfirmSilenceRequest request) {

@@ -16,7 +16,9 @@ namespace rostrum {
 // Detects the silence of a peer that a request waits for in about a tenth of the time that
 // heartbeats need. It probes only the peers that a WatchPeerNotice names, so it costs an idle node
 // nothing. A peer is reported only if a witness, one of this node's neighbors, cannot reach it
-// either. It runs on the control plane's loop. See journal/failure-pause.md.
+// either. A full inbound link delays every probe, so a node that receives transfers sends notices
+// to two of its own neighbors, its listeners, and a watcher asks those too. It runs on the control
+// plane's loop. See journal/failure-pause.md and journal/first-burst.md.
 class PeerProber {
  public:
   using SilenceHandler = std::function<void(NodeId peer)>;
@@ -52,8 +54,12 @@ class PeerProber {
   Task<std::optional<Duration>> SendProbe(NodeId peer);
   Task<> AskWitnesses(NodeId peer);
   Task<> AskWitness(NodeId peer, NodeId witness, Future<bool> verdict);
+  Task<> AskListener(NodeId peer, NodeId listener, Future<bool> reply);
 
   void HandleWatchPeer(const WatchPeerNotice& notice);
+  void HandlePeerMessage(const PeerMessageNotice& notice);
+  void HandleInboundTransfer(const InboundTransferNotice& notice);
+  Task<Result<bool>> HandleAwaitPeerMessage(AwaitPeerMessageRequest request);
   Result<Duration> HandlePeerProbe(PeerProbeRequest request);
   Task<Result<bool>> HandleConfirmSilence(ConfirmSilenceRequest request);
 
@@ -66,6 +72,7 @@ class PeerProber {
   const Duration probe_interval_ = suspicion_timeout_ / 40;
 
   std::set<NodeId> heard_peers_;  // The watched peers that have sent a message since their probe.
+  std::map<NodeId, Future<bool>> awaited_messages_;  // By sender, for watchers on other nodes.
   std::map<NodeId, TimePoint> watch_end_times_;
   TimePoint last_slot_time_;  // Of the probes that this node has scheduled for its own watchers.
   const Duration min_timeout_ = suspicion_timeout_ / 10;

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/scope_exit.h"
+#include "cluster/peer_probe_messages.h"
 #include "node/replica/put_purpose.h"
 #include "protocol/arrival_messages.h"
 #include "store/copy_completion.h"
@@ -246,6 +247,7 @@ Task<> ReplicaReceiver::ReportProgress() {
         static_cast<int64_t>(DivideRoundingUp(fetching_leases_.size(), kMaxNoticesPerInterval));
     co_await Sleep(loop_, interval_count * interval);
     for (const Lease* lease : fetching_leases_) SendProgress(*lease);
+    if (!fetching_leases_.empty()) rpc_.Send(view_.local_node(), InboundTransferNotice{});
   }
 }
 

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "cluster/overload_detector.h"
+#include "cluster/peer_probe_messages.h"
 #include "cluster/peer_watcher.h"
 #include "support/seeds.h"
 #include "unit/cluster/test_space.h"
@@ -119,6 +120,28 @@ std::vector<NodeId> ListNonVoters(TestSpace& test) {
   for (const GroupId group : map.ListGroups())
     std::ranges::copy(map.GetPlacement(group).voters, std::back_inserter(voters));
   return test.ListNodes(voters);
+}
+
+// Messages reach the peer after 100 ms, as through a full queue.
+TEST(PeerProberTest, APeerThatReceivesTransfersIsSuspectOnlyOnceItStops) {
+  ForEachSeed(5, [](uint64_t seed) {
+    TestSpace test(seed, 40, 5);
+    const std::vector<NodeId> nodes = ListNonVoters(test);
+    const NodeId watcher = nodes[0];
+    const NodeId peer = nodes[1];
+    for (const NodeId node : test.ListNodes({peer})) test.network().SetLinkDelay(node, peer, 100ms);
+    TaskGroup watch;
+    PeerWatcher peer_watcher(test.network().GetRpc(watcher, Plane::kData),
+                             test.GetView(watcher).settings());
+    watch.Spawn(peer_watcher.WatchPeer(peer));
+    for (int interval_index = 0; interval_index < 4; ++interval_index) {
+      ASSERT_THAT(test.RecordSuspects(watcher, 20ms), IsEmpty());
+      test.network().GetRpc(peer, Plane::kData).Send(peer, InboundTransferNotice{});
+    }
+    test.loop().RunFor(1ms);
+    test.network().PauseNode(peer);
+    EXPECT_THAT(test.RecordSuspects(watcher, 100ms), ElementsAre(peer));
+  });
 }
 
 TEST(PeerProberTest, FalseSuspicionsElsewhereDoNotDelayDetectionAmongAThousandNodes) {
