@@ -1,6 +1,7 @@
 #include "directory/subscription/group_assigner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <ranges>
 #include <tuple>
@@ -148,15 +149,18 @@ void GroupAssigner::RefreshSummary() {
   std::vector<double> service_seconds;
   std::vector<double> seconds_per_byte;
   std::vector<double> hold_seconds;
+  std::vector<double> receive_noise;
   for (MemberModel& member : members_ | std::views::values) {
     member.ForgetOutdatedSpeeds(completion_count_ - recent_count, now);
     service_seconds.push_back(member.GetOwnSpeeds().service_seconds);
     seconds_per_byte.push_back(member.GetOwnSpeeds().seconds_per_byte);
     hold_seconds.push_back(member.GetOwnSpeeds().hold_seconds);
+    receive_noise.push_back(member.GetOwnSpeeds().receive_noise);
   }
   summary_ = {.median = {FindKnownMedian(std::move(service_seconds)),
                          FindKnownMedian(std::move(seconds_per_byte)),
-                         FindKnownMedian(std::move(hold_seconds))},
+                         FindKnownMedian(std::move(hold_seconds)),
+                         FindKnownMedian(std::move(receive_noise))},
               .min_load = std::numeric_limits<double>::infinity(),
               .expiry = now + tunables_.GetReportInterval(members_.size())};
   for (MemberModel& member : members_ | std::views::values) {
@@ -237,10 +241,13 @@ double GroupAssigner::PredictEvenSplit(double size) const {
                                      summary_.name_count * typical_size_);
   const double service_seconds = summary_.median.service_seconds;
   const double transfer_seconds = size * summary_.median.seconds_per_byte;
+  // A burst ends with its slower transfers, and a forecast has errors of the same size.
+  const double noise_margin = std::sqrt(summary_.median.GetNoiseFactor());
   return std::max(
       {transfer_seconds + service_seconds,
        summary_.version_rate > 0 ? transfer_seconds + version_count / summary_.version_rate : 0,
-       summary_.byte_rate > 0 ? byte_count / summary_.byte_rate + service_seconds : 0});
+       summary_.byte_rate > 0 ? noise_margin * byte_count / summary_.byte_rate + service_seconds
+                              : 0});
 }
 
 MemberModel* GroupAssigner::ChoosePlannedMember(const PlanVersionRequest& request,

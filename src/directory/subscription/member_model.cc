@@ -76,8 +76,14 @@ ByteRate MemberModel::GetReceiveRate() const {
 }
 
 void MemberModel::AddPlan(uint64_t size, const MemberSpeeds& median, TimePoint now) {
-  if (const MemberForecast forecast = Forecast(median, now); forecast.is_receive_overdue) {
+  const MemberForecast forecast = Forecast(median, now);
+  if (forecast.is_receive_overdue)
     receive_sample_.min_seconds_per_byte = forecast.speeds.seconds_per_byte;
+  const double expected_seconds =
+      static_cast<double>(planned_bytes_) * receive_meter_.GetSecondsPerUnit();
+  if (receive_sample_.arrival_count == 0 && receive_sample_.late_bytes == 0 &&
+      expected_seconds > 0 && ToSeconds(receive_meter_.GetPendingTime(now)) > expected_seconds) {
+    receive_sample_.late_bytes = planned_bytes_;
   }
   planned_bytes_ += size;
   receive_sample_.max_plan_count = std::max(receive_sample_.max_plan_count, ++plan_count_);
@@ -87,6 +93,7 @@ void MemberModel::AddPlan(uint64_t size, const MemberSpeeds& median, TimePoint n
 
 void MemberModel::RemovePlan(uint64_t size, std::optional<Duration> arrival_age, TimePoint now) {
   constexpr double kMinChangeFactor = 2;
+  constexpr double kNoiseSampleWeight = 0.25;
   planned_bytes_ -= size;
   --plan_count_;
   receive_meter_.SetBusy(plan_count_ > 0, now);
@@ -94,6 +101,7 @@ void MemberModel::RemovePlan(uint64_t size, std::optional<Duration> arrival_age,
   if (arrival_age) {
     sample.arrived_bytes += size;
     ++sample.arrival_count;
+    sample.late_bytes = 0;
   }
   if (plan_count_ > 0 && sample.arrival_count < sample.max_plan_count) return;
   if (sample.arrived_bytes > 0) {
@@ -101,8 +109,12 @@ void MemberModel::RemovePlan(uint64_t size, std::optional<Duration> arrival_age,
     const Duration pending_time = receive_meter_.GetPendingTime(now);
     const Duration time =
         std::max(pending_time - arrival_age.value_or(Duration()), pending_time / 64);
-    if (ToSeconds(time) > kMinChangeFactor * byte_count * receive_meter_.GetSecondsPerUnit() +
-                              2 * ToSeconds(tunables_.min_gain)) {
+    const double expected_seconds = byte_count * receive_meter_.GetSecondsPerUnit();
+    if (expected_seconds > 0 && time > Duration::zero()) {
+      const double deviation = std::abs(std::log(ToSeconds(time) / expected_seconds));
+      receive_noise_ += kNoiseSampleWeight * (deviation - receive_noise_);
+    }
+    if (ToSeconds(time) > kMinChangeFactor * expected_seconds + 2 * ToSeconds(tunables_.min_gain)) {
       receive_meter_.ForgetSamples();  // The link has changed.
     }
     receive_meter_.RecordSample(byte_count, time, now);
@@ -123,15 +135,22 @@ void MemberModel::RecordRelief(bool had_fair_share, TimePoint now) {
 
 MemberSpeeds MemberModel::GetOwnSpeeds() const {
   return {has_current_speeds_ ? ToSeconds(state_.service_time) : 0,
-          receive_meter_.GetSecondsPerUnit(), ToSeconds(state_.min_hold_time)};
+          receive_meter_.GetSecondsPerUnit(), ToSeconds(state_.min_hold_time), receive_noise_};
 }
 
 MemberForecast MemberModel::Forecast(const MemberSpeeds& median, TimePoint now) const {
   MemberForecast forecast{GetOwnSpeeds()};
-  auto& [service_seconds, seconds_per_byte, hold_seconds] = forecast.speeds;
+  auto& [service_seconds, seconds_per_byte, hold_seconds, receive_noise] = forecast.speeds;
   if (hold_seconds == 0) hold_seconds = median.hold_seconds;
   if (service_seconds == 0) service_seconds = median.service_seconds;
-  if (seconds_per_byte == 0) seconds_per_byte = median.seconds_per_byte;
+  const double noise_factor = median.GetNoiseFactor();
+  if (seconds_per_byte == 0) {
+    seconds_per_byte = median.seconds_per_byte;
+  } else if (median.seconds_per_byte > 0) {
+    // A difference from the median counts only as far as it exceeds the noise.
+    seconds_per_byte = std::clamp(median.seconds_per_byte, seconds_per_byte / noise_factor,
+                                  seconds_per_byte * noise_factor);
+  }
   if (seconds_per_byte == 0) seconds_per_byte = kAssumedSecondsPerByte;
 
   const double busy_seconds = GetBusySeconds(now);
@@ -160,11 +179,15 @@ MemberForecast MemberModel::Forecast(const MemberSpeeds& median, TimePoint now) 
     const double pending_seconds = ToSeconds(receive_meter_.GetPendingTime(now));
     const auto byte_count = static_cast<double>(planned_bytes_ + receive_sample_.arrived_bytes);
     seconds_per_byte = std::max(seconds_per_byte, receive_sample_.min_seconds_per_byte);
+    // Each burst would otherwise extend the time allowed for transfers that never end.
+    const double due_bytes = receive_sample_.late_bytes > 0
+                                 ? static_cast<double>(receive_sample_.late_bytes)
+                                 : byte_count;
     forecast.is_receive_overdue =
-        pending_seconds > tunables_.lateness_factor * byte_count * seconds_per_byte +
+        pending_seconds > noise_factor * tunables_.lateness_factor * due_bytes * seconds_per_byte +
                               2 * ToSeconds(tunables_.min_gain);
     if (forecast.is_receive_overdue)
-      seconds_per_byte = kOverdueExtension * pending_seconds / byte_count;
+      seconds_per_byte = kOverdueExtension * pending_seconds / due_bytes;
     forecast.receive_backlog = std::max(byte_count * seconds_per_byte - pending_seconds,
                                         static_cast<double>(planned_bytes_) * seconds_per_byte / 4);
   }

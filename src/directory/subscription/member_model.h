@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 #include <string>
 
@@ -12,9 +13,20 @@ namespace rostrum {
 
 // The speeds of a typical member, which stand in for those that are unknown. 0 is unknown.
 struct MemberSpeeds {
+  // Returns the factor by which a transfer's time can differ from its estimate without meaning that
+  // the member's link is different. Overloaded links cause some noise themselves, and tolerating
+  // that would keep them overloaded. See journal/group-assigner.md.
+  double GetNoiseFactor() const {
+    constexpr double kMinNoise = 0.2;
+    constexpr double kMaxFactor = 2;
+    return std::clamp(std::exp(5 * (receive_noise - kMinNoise)), 1.0, kMaxFactor);
+  }
+
   double service_seconds = 0;
   double seconds_per_byte = 0;
   double hold_seconds = 0;  // See MemberState::min_hold_time.
+  // The mean of |ln(sample / estimate)| of the receive rate. Paths and other tenants cause it.
+  double receive_noise = 0;
 };
 
 // When a member will be done with its work. All times are in seconds from now.
@@ -122,8 +134,11 @@ class MemberModel {
     uint64_t arrival_count = 0;
     uint64_t max_plan_count = 0;
     double min_seconds_per_byte = 0;  // Set once it has taken much longer than expected.
+    // The planned bytes that were due, with no arrival, when a further plan was added.
+    uint64_t late_bytes = 0;
   };
   ReceiveSample receive_sample_;
+  double receive_noise_ = 0;
   std::optional<TimePoint> plan_time_;
   TimePoint expected_finish_time_;
   double load_adjustment_ = 0;

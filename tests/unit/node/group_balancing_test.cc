@@ -2,6 +2,8 @@
 // uneven links. Each test records its figures as properties.
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "subscription_fixture.h"
 
 namespace rostrum {
@@ -155,6 +157,28 @@ TEST_F(GroupBalancingTest, NamesFollowUnevenLinks) {
   EXPECT_LE(figures.byte_ratio, 1.05);
 }
 
+// The links need 0.43 s for a burst, and vary by 30% between bursts. Half of the paths need more,
+// and those of two producers 1.6 s.
+TEST_F(GroupBalancingTest, NamesSettleUnderNoisyPaths) {
+  StartGroup(40, 0s);
+  for (auto& [node, rate] : link_rates_) rate = 210e6;
+  get_path_time_ = [this](const std::string& name) {
+    if (name == "a/0" || name == "a/1") return Duration(1600ms);
+    const double uniform = static_cast<double>(loop_.GenerateRandom() % 1000 + 1) / 1001;
+    return FromSeconds(0.45 * std::pow(uniform / (1 - uniform), 0.25));  // Log-logistic.
+  };
+  for (int burst_index = 0; burst_index < 30; ++burst_index) {
+    for (auto& [node, rate] : link_rates_) {
+      std::mt19937_64 random(loop_.GenerateRandom());
+      rate = 210e6 * std::lognormal_distribution(0.0, 0.3)(random);
+    }
+    RunBursts(1, 120, 30'000'000);
+  }
+  const BurstFigures figures = Measure(5);
+  EXPECT_LE(figures.moved_fraction, 0.04);
+  EXPECT_LE(figures.byte_ratio, 1.05);
+}
+
 TEST_F(GroupBalancingTest, FirstBurstOfLargePutsIsEven) {
   StartGroup(200, 0s);
   for (auto& [node, rate] : link_rates_) rate = 1e9;
@@ -179,6 +203,19 @@ TEST_F(GroupBalancingTest, SlowLinkIsNamedAndUsedAgainAfterItRecovers) {
   EXPECT_GE(consumers_[0].events.size() - event_count, 2 * 5);
   EXPECT_THAT(ListProblems(), IsEmpty());
   EXPECT_LE(Measure(12).worst_seconds, 1.5 * 0.8);
+}
+
+// Each burst adds 0.8 s of expected time, so all planned bytes together are hardly ever overdue.
+TEST_F(GroupBalancingTest, BusyLinkThatStallsGetsNoFurtherBursts) {
+  StartGroup(12, 0s);
+  for (auto& [node, rate] : link_rates_) rate = 12.5e6;
+  RunBursts(5, 48, 2'500'000);
+  const NodeId slow_node = GetNodeId(4);
+  link_rates_[slow_node] /= 20;
+  RunBursts(10, 48, 2'500'000);
+  Measure(5);
+  // It has 4 versions of each of the first 5 bursts, and of at most 2 more.
+  EXPECT_LE(std::ranges::count(planned_nodes_, slow_node), 4 * 7);
 }
 
 TEST_F(GroupBalancingTest, SlowMemberIsNamedAndUsedAgainAfterItRecovers) {

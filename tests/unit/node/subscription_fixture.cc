@@ -144,7 +144,12 @@ Task<> SubscriptionFixture::RunPut(std::string name, uint64_t size, size_t produ
                                .timeout = 400ms};
   const Result<std::vector<NodeId>> nodes = co_await nodes_[producer_index].leaders.CallShard(
       request, loop_.MakeDeadline(request.timeout));
-  if (nodes.ok() && !nodes->empty()) co_await TransferObject(nodes->front(), request.object, size);
+  const TimePoint start_time = loop_.GetTime();
+  if (nodes.ok() && !nodes->empty()) {
+    planned_nodes_.push_back(nodes->front());
+    co_await TransferObject(nodes->front(), request.object, size);
+  }
+  if (get_path_time_) co_await Sleep(loop_, loop_.GetTimeUntil(start_time + get_path_time_(name)));
   while (GetShard(name).source.GetLatestVersion(name) < predecessor_count) {
     co_await Sleep(loop_, 1ms);
   }

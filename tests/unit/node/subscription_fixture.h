@@ -113,6 +113,9 @@ class SubscriptionFixture : public testing::Test {
   uint64_t prefetched_bytes_ = 0;
   std::map<NodeId, double> link_rates_;  // Bytes per second into a node. Others take no time.
   uint64_t transferred_bytes_ = 0;       // Through those links.
+  std::vector<NodeId> planned_nodes_;    // The first consumer's node of each put.
+  // If set, returns the least time that a put's transfer takes, whatever the receiver's link.
+  std::function<Duration(const std::string& name)> get_path_time_;
   GroupTunables tunables_;
   session::SubscribeRequest request_defaults_;  // For the options of a queue.
 
