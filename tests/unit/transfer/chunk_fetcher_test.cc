@@ -268,6 +268,36 @@ TEST_P(ChunkFetcherTest, ALongRoundTripDoesNotLimitTheRate) {
   EXPECT_LT(WaitForSuccess(StartFetch(kReader, object, {.sources = {NodeId{1}}})), 1.2 * 2);
 }
 
+TEST_P(ChunkFetcherTest, ConcurrentBackgroundFetchesFillALinkWithALongRoundTrip) {
+  network_.SetLinkDelay(NodeId{1}, NodeId{kReader}, 5ms);
+  network_.SetLinkDelay(NodeId{kReader}, NodeId{1}, 5ms);
+  std::vector<ObjectDescriptor> objects(5);
+  for (ObjectDescriptor& object : objects) object = StoreObject({1}, 2 * kFetchedBytes);
+  const FetchOptions options{.traffic_class = TrafficClass::kBackground, .holders = {NodeId{1}}};
+  std::vector<Future<Outcome>> outcomes;
+  outcomes.reserve(objects.size());
+  for (const ObjectDescriptor& object : objects)
+    outcomes.push_back(StartFetch(kReader, object, options));
+  for (const Future<Outcome>& outcome : outcomes) EXPECT_LT(WaitForSuccess(outcome), 1.2 * 2);
+}
+
+TEST_P(ChunkFetcherTest, BackgroundQueuesLittleAtASlowLink) {
+  constexpr uint64_t kRate = 25'000'000;
+  network_.SetLinkRate(NodeId{kReader}, kRate);
+  for (uint32_t holder = 1; holder <= 8; ++holder) {
+    network_.SetLinkRate(NodeId{holder}, kRate);
+    StartFetch(kReader, StoreObject({holder}),
+               {.traffic_class = TrafficClass::kBackground, .holders = {NodeId{holder}}});
+  }
+  Duration max_delay{};
+  while (tasks_.GetTaskCount() > 0) {
+    loop_.RunFor(1ms);
+    max_delay = std::max(
+        max_delay, loop_.GetTimeUntil(network_.ReserveTransmission(NodeId{9}, NodeId{kReader}, 0)));
+  }
+  EXPECT_LT(ToSeconds(max_delay), 0.016);
+}
+
 TEST_P(ChunkFetcherTest, BackgroundTakesWhatTheForegroundLeavesAndYieldsOnAFullLink) {
   const FetchOptions background{.traffic_class = TrafficClass::kBackground, .holders = {NodeId{1}}};
   const uint64_t size = 5 * kFetchedBytes;
