@@ -56,3 +56,25 @@ work kept the machine's load average at 90 to 145 on 32 cores.
 I traced two of the four worse runs. In each, one consumer's node was suspect for a moment, 70 ms into the burst. At that load a node may really
 have been descheduled for the probe's 45 ms; I had no quiet machine to tell that from a late report. The next thing to try is to watch a
 target only once its first report has arrived.
+
+## The remaining false suspicions
+
+They were no CPU starvation: they were as frequent at a load average of 20 as at 60. I logged every report of silence in the first two bursts of
+`uneven_campaigns.py uneven-links`. All came 57 to 106 ms into the first burst, and **in every one the reporter had never had a message from the peer**.
+It was either a node that waited for the peer as a shard's leader, or presumably a producer whose request was still in the peer's queue. Probes took up to 57 ms,
+since a new connection crosses a queue of 20 to 40 ms twice. Watching a target only after its first report would have missed the former kind.
+
+The leaders' case costs most. The shard's new leader starts an assigner without plans or rates, to which every member looks idle with a 500 MB/s link. It moved
+objects that were still arriving, and at 80% load one run needed 13 bursts to catch up.
+
+A node that receives replicas now sends a notice to two of its own neighbors, its listeners, with each round of progress reports. Those connections are open,
+and its outbound link is idle. A watcher asks the listeners along with the witnesses. A failed node sends nothing, so its listeners answer when the witnesses do.
+
+| Ten runs each; the first two rows alternated | Runs with a false suspicion | Second transfers in the first burst | Its last hand-off (the slowest link needs 1.6 s for an even share) |
+| --- | --- | --- | --- |
+| Before | 10 | 1 to 10, median 6 | 1.35 to 3.73 s, median 3.0 |
+| Listeners, whose answer counts if it precedes the witnesses' | 5 | 0 to 8, median 2 | 1.34 to 3.53 s, median 1.8 |
+| The watcher also waits for one listener, for up to two timeouts | 0 | 0 to 2, median 1 | 1.64 to 2.68 s, median 1.8 |
+
+The second row failed mostly because the watcher was a consumer too: the handshake with the listener waited in the watcher's own queue. The price of the
+third is 80 ms more for a failed node whose two listeners have both failed. A node whose link is filled by reads, and not by replicas, sends no notices.

@@ -51,12 +51,56 @@ must gain half a service time and twice its own time, so those cases stay up to 
 
 The uneven links miss 1.5 times the limit, although they do not grow. The slow runs had about 1.2 times the bytes or more, which at 80% load leaves little to
 catch up with, and the worst began with a put of 3 to 5 s in the first burst, before any rate is known. One pair of runs pointed at detours, but further runs
-without them were as slow. The cause was not traced.
+without them were as slow. [The causes](#why-real-links-differ) were traced later.
 With four racks, about a quarter of the versions went to a member in the producer's rack, which takes a second transfer, and one run had a false suspicion.
 The forecast does not price the former: the domain only breaks ties.
 
 On 50 separate machines (300 MB, 120 producers, 40 members), the 90% stayed level at 3.7 to 4.8 s, but 55 to 88 of the 120 names moved in every burst, and
-one member took up to 10 snapshots. The likely cause is that a rate there belongs to a path, and the model attributes it to the member. That is not tuned yet.
+one member took up to 10 snapshots. The likely cause is that a rate there belongs to a path, and the model attributes it to the member. See [noisy rates](#noisy-rates).
+
+## Why real links differ
+
+I logged every plan, arrival and move of the assigner. Runs with a load average of 30 were as slow as those with 100, so it is not only CPU starvation.
+
+| Cause | Evidence | State |
+| --- | --- | --- |
+| A [false suspicion](first-burst.md#the-remaining-false-suspicions) replaces the assigner in the first burst | Plans were lost, and objects that were still arriving moved to members that only looked idle | The suspicion is fixed. A new assigner after a real failure still starts without plans |
+| A stalled link is never overdue at 80% load | Each burst added 0.8 s of expected time, and 1.2 times that is a period. A link at a tenth got all four names in three bursts running | Fixed: only the bytes that were due count. In the simulator it gets at most two more bursts instead of three |
+| The backlog of an overloaded link is in the producers | A rank begins a put only after its previous one. Members with 1.14 and 1.2 s of transfers per 1 s period kept their names, since no forecast exceeded 1.2 even splits, while another was 40% busy. The simulated producers do not wait | **Open** |
+| A late put goes to a member that is idle only until its own burst | That member is late in the next burst, and passes a name on | **Open** |
+| A member in the producer's rack takes a second transfer | The last names of the first burst have no other choice, and never move. Each of 24 adds 4% to the 1.04 times the bytes of a run without any | **Open**; it needs an exchange of two names |
+
+| `uneven_campaigns.py`, worst hand-off from the sixth burst | Target | Listeners alone | With the changes to the assigner |
+| --- | --- | --- | --- |
+| `uneven-links`; three alternating runs at a load average of 126 to 276 | 1.33 s | 2.59, 1.86, 1.98 s | 1.07, 2.09, 2.34 s |
+| Their bytes per delivered byte | | 1.15, 1.18, 1.15 | 1.07, 1.08, 1.07 |
+| `slow-link`; one run, with the discount of the next section's second last row | About 2 s | 11.6 s | 7.2 s |
+| `even`; likewise | 1.05 times the bytes | 1.61 s, 1.17 | 0.92 s, 1.06 |
+
+A second benchmark ran beside some of the single runs. Both hand-off targets are still missed. With one of six links at a tenth, the others are 94% busy before any second transfer, so no member is idle and can take
+an object that is stuck, and a backlog hardly shrinks.
+
+I also tried moving a name from a link that had been busy for a whole even split to the member with the lowest product of load and time per byte. Two runs took 1.95
+and 3.74 s, and a stalled link got more plans in the simulator. A name's load is averaged over 20 s and was a fifth to a half of the true one, so I dropped that.
+
+## Noisy rates
+
+`NamesSettleUnderNoisyPaths` has 120 names on 40 members whose links are 43% busy and vary by 30% between bursts. Half of the paths are slower than the links, and
+two producers are always slow. It shows the symptom of the 50 machines, although less of it. The noise is the median over the members of the mean of |ln(sample / estimate)|.
+
+| Change | Versions that changed member | Most versions of a burst on one member |
+| --- | --- | --- |
+| None | 13.1% | 7 |
+| A sample is the best rate of any prefix of its arrivals | 17.9% | 8 |
+| A move must gain 25% or 40% of the finish time | 12.9%, 10.5% | 10, 7 |
+| A rate moves towards the median by up to exp(2 noise) | 14.0% | 5 |
+| A transfer is overdue later by that factor | 7.8% | 8 |
+| A put is late later by its square root | 6.3% | 6 |
+| The last three together | 0.6% | 4 |
+| **The same with a factor of exp(5 (noise - 0.2)), from 1 to 2** | 2.5% | Not counted |
+
+The second last row made real uneven links worse: 2.6 to 6.5 s in five runs, against 2.0 to 2.3 s. Overloaded links cause a noise of 0.1 to 0.15 themselves, and the
+tolerance then kept them overloaded. Hence the threshold. The change has not run on separate machines.
 
 ## Decisions
 

@@ -52,5 +52,5 @@ slow machines change within minutes. Traffic crosses software tunnels on the sam
 
 - A degraded node should receive nothing that another could take, so that its machine's CPU time goes to its own producers.
 - The assignments do not settle: 54 to 88 of the 120 names moved in every burst, and one member took up to 10 snapshots of a burst instead of 3. The median at 300 MB rose from 2.4 to 3.4 s,
-  which may be that imbalance or the machines' drift.
+  which may be that imbalance or the machines' drift. The assigner now [discounts noisy rates](group-assigner.md#noisy-rates), which was measured only in the simulator.
 - `status` listed 13 to 16 problems throughout, mostly slow paths, some with a direct rate of 0. That is too many to read at full size.
