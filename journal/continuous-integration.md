@@ -18,7 +18,7 @@ The figures are single runs on a machine with a load of 20 to 200. Under that lo
 | C++ tests: release, ASan, TSan | | 130, 950, 1,890 | The simulations start first. The longest takes 225 s under TSan. |
 | Cluster tests | about 9,000 s of wall time in all | | 32 workers instead of 8, the slowest first |
 
-On ebb34bc, with 1,207 instead of 945 C++ tests and a load of about 100, `.ci/run` reported 4,170 and 1,890 CPU-s for the ASan and TSan builds, 1,560 and 3,140 for
+On 89604e6, with 1,207 instead of 945 C++ tests and a load of about 100, `.ci/run` reported 4,170 and 1,890 CPU-s for the ASan and TSan builds, 1,560 and 3,140 for
 their tests, and 5,040 for the linters. The longest TSan test took 539 s of wall time, with about 60% of a core. That suggests about 15 minutes on an idle machine.
 
 The critical paths are the TSan build followed by its longest simulation, and the

@@ -1,7 +1,7 @@
 # What detours, the assigner and the hedge rule gain together on one machine
 
 `benchmarks/uneven_campaigns.py --jobs 14`, then the loopback benchmarks, on an otherwise idle 32-core AMD EPYC virtual machine on a shared host. Three alternating runs each of
-9ca63a9 and of the policies of 0.3 with the same benchmark. The host withheld the virtual CPUs for 2 to 25 s of the old runs and for 20 to 121 s of the new ones,
+d640a50 and of the policies of 0.3 with the same benchmark. The host withheld the virtual CPUs for 2 to 25 s of the old runs and for 20 to 121 s of the new ones,
 so the comparison is biased against the new code by an unknown amount. Fourteen spaces at once also disturb one another. The entries on
 [chunk paths](chunk-paths.md), the [assigner](group-assigner.md) and [hedging](put-hedging.md) have what each gains by itself. The figures of the new code's
 uneven cases are in [the manual](../docs/performance.md#uneven-networks-and-slow-parts).
@@ -21,7 +21,7 @@ uneven cases are in [the manual](../docs/performance.md#uneven-networks-and-slow
 | A frozen member | 1.00 | 12.2, 12.7, 12.0 |
 | A member is killed; leaves; is 40% slower | 0.84; 0.84; 0.78 | 2.0 to 2.5, growing |
 
-| Loopback | 0.3 | 9ca63a9 |
+| Loopback | 0.3 | d640a50 |
 | --- | --- | --- |
 | 300 MB hand-off, p50 in ms | 28.1, 29.4, 30.3 | 30.0, 32.1, 35.6 |
 | 30 MB | 7.1, 6.1, 7.1 | 6.4, 7.1, 7.3 |

@@ -13,7 +13,7 @@ a third of its CPU time. At 200 MB nothing grows, and the worst hand-off was 9.0
 
 ## Method
 
-Commit ebb34bc. 200 nodes in 25 racks, four on each of 50 virtual machines with 4 cores; `--ram 2500MB --disk 5GB`. 120 simulation, 40 analysis and 13 training ranks in
+Commit 89604e6. 200 nodes in 25 racks, four on each of 50 virtual machines with 4 cores; `--ram 2500MB --disk 5GB`. 120 simulation, 40 analysis and 13 training ranks in
 Python, 12 bursts 5 s apart, 3 MB reduced objects and a 10 MB model, in an otherwise empty space and without a fault. The ranks and the limit are those of
 the full-size run: plain TCP in 1 MB pieces to whichever of eight consumers takes them, one burst before and after. **Each row ran once**, in the order shown, and the
 slow machines change within minutes. Traffic crosses software tunnels on the same cores. All 12,309 payloads matched their digests, and every snapshot was delivered once.

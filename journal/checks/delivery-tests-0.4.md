@@ -66,7 +66,7 @@ All 53 apply. Of the 30 outside `raft_simulation_test`, 29 were run, all but `re
 
 ## Seeds beyond the default ones
 
-About 5,000 seeds of `SystemSimulationTest` at c3ffcdd, without a mutation, gave six failures. They were open at the end of this check.
+About 5,000 seeds of `SystemSimulationTest` at 2cee915, without a mutation, gave six failures. They were open at the end of this check.
 
 | Seeds | Failure |
 | --- | --- |
