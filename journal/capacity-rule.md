@@ -79,7 +79,7 @@ Three racks of two equal nodes lost half of their limit with one node.
 | **Take the unit from the members, and *m* from the live nodes** | Chosen. A failure only moves *s* along its curve, whose minimum is 0.59 for *f* = 1. Equal survivors keep the capacity for the next repair. Unequal ones regain it when the absent node returns or is removed. |
 
 Two large nodes and a small one hold no more than the small one can, and that is inherent: it needs a replica of every version after either large one fails.
-A drain can create such a space. `SystemSimulationTest` counts a drain as a tolerated failure, so a rare seed still fails there with a refused put (654, before and after this change).
+A drain can create such a space. `SystemSimulationTest` counts a drain as a tolerated failure, so [a rare seed still fails there](bugs/drain-of-the-only-large-node.md) with a refused put (654, before and after this change).
 
 ## Restarts still renew the reserve
 

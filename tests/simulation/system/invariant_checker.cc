@@ -114,7 +114,14 @@ std::string InvariantChecker::DescribePendingRepair() {
       if (!problem.empty()) return fmt::format("{} {}", host.contact.name, problem);
     }
   }
-  return DescribeUnprotectedVersion();
+  // A holder's rejoin or a cold start makes a lost version unavailable until the next probe.
+  std::string description;
+  VisitVersions([&](const ShardState& state, const std::string& name, const VersionRow& row) {
+    if (!row.is_lost || row.IsLossCurrent(state.map())) return;
+    description = fmt::format("the expired loss verdict for version {} of {} is not renewed",
+                              row.version, name);
+  });
+  return description.empty() ? DescribeUnprotectedVersion() : description;
 }
 
 std::string InvariantChecker::DescribeUnprotectedVersion() {

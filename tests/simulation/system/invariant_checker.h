@@ -21,7 +21,7 @@ class InvariantChecker {
   // Call it regularly.
   void CheckNodes();
   // These return why the space is not fully repaired, or an empty string. Only the second requires
-  // every node to be a member.
+  // every node to be a member, and every loss verdict to be current.
   std::string DescribeUnprotectedVersion();
   std::string DescribePendingRepair();
 

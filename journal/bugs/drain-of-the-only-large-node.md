@@ -1,0 +1,32 @@
+# A drain of a domain's only large node stops the puts
+
+This is open. Five of about 5,000 seeds of `SystemSimulationTest` failed at commit c3ffcdd, because a put of 10 bytes got backpressure within the tolerance.
+
+**Cause.** Each seed drains the only large node of a rack, and leaves 2*f* + 1 racks, one of which has only a node of 256 KiB. A drained node is no
+longer a member. After a further failure the small rack needs a replica of every version, so the [capacity rule](../capacity-rule.md#unequal-survivors) counts no
+rack as larger than that one. The free 47 MB of a large node do not help. No data is lost.
+
+| Seed | *f* | Drained large nodes | Limit of a rack | Versions of 66 kB | Why no *f* + 1 racks take the put |
+| --- | --- | --- | --- | --- | --- |
+| 654 | 2 | n1 | 129 kB | 5 | They exceed the usable 191 kB. |
+| 4309 | 2 | n0, n1 | 147 kB | 7 | They exceed the usable 218 kB. |
+| 7424 | 1 | n2 | 164 kB | 3 | The small node is dead too, so both other racks hold all three. |
+| 2459 | 1 | n1 | 143 kB | 2 | The small node has no disk, so the durable put needs both large nodes. One version is durable too, so at least one of them holds both. |
+| 6746 | 2 | n2 | 147 kB | 3 | Three racks are full with two or three replicas each. Rebalancing would take either other rack above three quarters of its limit: one has such a replica, and the other small durable ones, of 8 kB each on disk. |
+
+The last two are below the usable capacity, within the documented loss for objects above 1/30 of a node's capacity. A small node beside a large
+one has its proportional part of the rack's limit, which explains the messages with a limit of 1 kB.
+
+In seed 2459, the small node also refused a rebalancing move for lack of RAM, although it held only 2 kB of replicas. What held its arena was not traced.
+That move could not have admitted the put.
+
+**What is wrong.** The limit is inherent, but `drain` checks only the number of remaining domains, and does not say that the space will be full.
+
+| Option (by reasoning; none was built) | Verdict |
+| --- | --- |
+| Keep counting a drained node | It never returns, so puts would take more than can be repaired. |
+| Refuse a drain that leaves less usable capacity than the live bytes | The likely fix. The controller needs the usage, and an operator needs an override to evacuate a failing host. It would not cover the last two seeds. |
+| Exempt such drains from the simulator's check | It could hide other refusals. The check is unchanged, so these seeds still fail. |
+
+**Test.** `RegressionTest.DrainOfTheOnlyLargeNodeOfARackLeavesCapacityForAPut`, an expected failure. It also checks that every version
+stays readable, and that puts continue once the node is started again.
