@@ -17,8 +17,10 @@ rack as larger than that one. The free 47 MB of a large node do not help. No dat
 The last two are below the usable capacity, within the documented loss for objects above 1/30 of a node's capacity. A small node beside a large
 one has its proportional part of the rack's limit, which explains the messages with a limit of 1 kB.
 
-In seed 2459, the small node also refused a rebalancing move for lack of RAM, although it held only 2 kB of replicas. What held its arena was not traced.
-That move could not have admitted the put.
+In seed 2459, the small node also refused a rebalancing move for lack of RAM, although it held only 2 kB of replicas. That move could not have admitted the put.
+The likely cause is fragmentation: in another seed, one replica of 32 bytes made such an arena of 256 KiB refuse a large object, with all its free bytes counted as fragmented.
+
+Later commits remap the seeds. When this was recorded, 291, 654 and 6746 failed. Seed 291 is like 2459, with both versions durable.
 
 **What is wrong.** The limit is inherent, but `drain` checks only the number of remaining domains, and does not say that the space will be full.
 
