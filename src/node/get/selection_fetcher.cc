@@ -145,6 +145,14 @@ std::optional<NodeId> SelectionFetcher::ChooseForwarder(const Fetch& fetch) cons
     return !view_.IsResponsive(peer) || fetch.pending_sources.contains(peer);
   });
   if (peers.empty()) return std::nullopt;
+  // A request over a broken connection fails at once, so its holder is no longer pending.
+  std::set<NodeId> failed_holders;
+  for (size_t index = 0; index < fetch.reads.size(); ++index) {
+    const std::vector<NodeId>& holders = fetch.reads[index].holders;
+    if (fetch.IsMissing(index)) failed_holders.insert(holders.begin(), holders.end());
+  }
+  const auto has_failed = [&](NodeId peer) { return failed_holders.contains(peer); };
+  if (!std::ranges::all_of(peers, has_failed)) std::erase_if(peers, has_failed);
   return peers[loop_.GenerateRandom() % peers.size()];
 }
 
