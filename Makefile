@@ -5,8 +5,8 @@ PRESET ?= release
 BYTES_PER_JOB ?= 1500000000
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { limit = int($$2 * 1000 / $(BYTES_PER_JOB)) + 1; \
   print (limit < cores ? limit : cores) }' /proc/meminfo)
-# A cluster test uses a third of a core on average, but several at its peak.
-TEST_JOBS ?= $(shell echo $$(( $(JOBS) >= 16 ? $(JOBS) : ($(JOBS) + 1) / 2 )))
+# With a cluster test on every core, the cores are saturated, and the tests run in real time.
+TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 # `check` and `test-repeat` select what differs from this commit.
 SINCE ?= HEAD
 

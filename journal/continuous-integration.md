@@ -51,3 +51,9 @@ Backpressure is not conclusive either, because stalled spill fills the RAM. `put
 That costs one more timeout per fill.
 
 tmpfs is opt-in. As the default, it would silently take the disk from a new fault test.
+
+## The first runs on an idle machine
+
+With a cold compiler cache and 32 pytest workers, `.ci/run` took 908 s: 633 s for the builds, the linters and the sanitizers, and 275 s for `make test`. That step used 8,700 CPU-seconds, which is every
+core, at load averages of up to 270. Two such runs of the suite had 2 and 3 failures. Three were bugs of the product or the benchmark, and two were sizes that had not followed the capacity rule and
+failed only when the test was slow. The default is now 16 workers, which misses the 15 minutes, until several runs in a row pass with 32 (`TEST_JOBS=32`).

@@ -64,3 +64,9 @@ None of the stricter tests found a bug in the product. Two tests were wrong:
 | A recipe that differs in 0.2% of its runs | 5 of 4,800 versions are lost. A documented limit. |
 | SIGKILL 0.1 s after SIGTERM | 184 of 400 versions are lost. A documented limit. |
 | The holders of the newest step miss the resume (3 cases) | `begin_run` raises `LostError`, names them and retires nothing, where the reproduction expects a wait. A changed policy. |
+
+## Later changes
+
+- The two `test_holders_load_*` tests of `test_spill.py` put 150 MiB on nodes whose new limit is 152.6 MiB. If the test lasted over 4 s after the fourth node joined, rebalancing moved 5 to 8 MiB to it, which
+  counted against the bound on read-ahead: 2 of 12 runs with a pause of 7 s. With `--disk 512MB`, 12 of 12 received the same 43 MiB. The bound of 44 MiB is unchanged.
+- `InvariantChecker::DescribePendingRepair` also waits for expired loss verdicts. A second reader found it stricter: a verdict that is never renewed now fails the run, and no check of an answer changed.

@@ -94,7 +94,7 @@ def test_sequential_gets_read_ahead_without_fetching_a_version_twice(start_clust
 
 
 def test_holders_load_the_versions_that_do_not_fit_on_the_consumers_node(start_cluster):
-    cluster = start_cluster(3, ram="16MiB", local_spill_only=True)
+    cluster = start_cluster(3, ram="16MiB", disk="512MB", local_spill_only=True)
     producer = cluster.connect("n0")
     infos = [put_payload(producer, "reduced/0", step, MIB) for step in range(150)]
     node = cluster.add_node()
@@ -110,7 +110,7 @@ def test_holders_load_the_versions_that_do_not_fit_on_the_consumers_node(start_c
 
 
 def test_holders_load_the_backlog_of_a_subscription(start_cluster):
-    cluster = start_cluster(3, ram="16MiB", local_spill_only=True)
+    cluster = start_cluster(3, ram="16MiB", disk="512MB", local_spill_only=True)
     producer = cluster.connect("n0")
     infos = [put_payload(producer, "reduced/0", step, MIB) for step in range(150)]
     node = cluster.add_node()

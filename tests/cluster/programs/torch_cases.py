@@ -398,7 +398,7 @@ class DatasetTest(ClientTestCase):
         batches = dataset.load_batches(idle_timeout=0)
         for steps in ([], [1, 2], [], [3, 4]):
             self.put_steps(steps)
-            pairs = list(pair for pair in batches)
+            pairs = list(pair for pair in batches)  # noqa: C400 (the generator is the wrapper)
             dataset.commit(batch_id for batch_id, _ in pairs)
             epochs.append(list_steps(pairs))
         assert epochs == [[], [1, 2], [], [3, 4]]

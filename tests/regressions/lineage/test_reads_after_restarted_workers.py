@@ -1,4 +1,4 @@
-"""Outputs are readable after their stage has failed with a node of a space full of plain versions."""
+"""Outputs are readable after their stage has failed with a node of an otherwise full space."""
 
 import concurrent.futures
 import contextlib
