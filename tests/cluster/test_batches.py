@@ -74,7 +74,10 @@ def test_errors_take_the_position_of_their_key(shared_cluster, stream):
             client.get_many(invalid_keys, return_errors=True)
 
 
-def test_signal_interrupts_a_large_batch(shared_cluster, stream):
+def test_signal_interrupts_a_large_batch(shared_cluster, stream, request):
+    # A shell's background job inherits an ignored SIGINT, and Python then installs no handler.
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    request.addfinalizer(lambda: signal.signal(signal.SIGINT, previous_handler))
     client = shared_cluster.connect()
     payloads = put_samples(client, stream, [100] * 3000, attrs={"a": 1})
     keys = list(payloads) * 5
