@@ -35,3 +35,27 @@ the controller samples 64 nodes for a replacement.
 
 Shortening the poll to 400 ms would multiply every subscription's requests by ten. Instead a node pings a leader only while none of its calls to it has been answered for 200 ms, once for all of them. Simulated, a long poll
 behind a cut or a 2 s delay is answered within 0.5 s. Before, its first resend came after 4.8 s. With `--fault cut-from-leader` on a saturated machine, the worst hand-off fell from 3.5 and 2.2 s to 0.92 and 0.89 s in alternating runs, against a limit of 0.8 s; two other runs took 1.7 and 2.0 s.
+
+## Slow and lossy links
+
+A consumer's link at a tenth of its rate delayed hand-offs by 8.9 s, and `status` listed its paths after 5 s but never the node. A low receive rate alone proves nothing: the sources may be slow, waiting for their producers, or behind slow paths.
+
+| Option | Verdict |
+| --- | --- |
+| Compare the probe with the highest rate that any node has seen | By reasoning: transfers within a host, or one fast zone, inflate that rate, and a stream of replies cannot reach it. It only triggers the test. |
+| **Helpers pull from the same sources at the same time** | Chosen. A busy or paused source slows both sides. The tested node's figure includes its real transfers and the helper's does not, so every error favors the node. |
+| Open the test's connections when it starts | By reasoning: behind a full 256 KiB queue at 1.25 MB/s, each of the handshakes' round trips takes 200 ms. An active node keeps them open. |
+| One threshold of a half | It would degrade a working link at half the rate, whose member the group's weights can still use. |
+| One threshold of a quarter | Built first. It found a slow link after 0.7 s, but 15% loss only after 5.9 s, because several connections together carry a third to a half of such a link. |
+| A quarter, or a half if pings during the streams are late | 10.8 s for 15% loss in one run. The suspected causes: a lossy link passes a short stream in a burst, and each pass spends the test budget. |
+| **A separate loss test, with pings and without streams** | Chosen. Pings cost nothing, so they need no budget. Retransmission counts cannot replace them, because a healthy incast has more of those. A late ping counts only on a link that is not full. |
+
+Nodes that share an address never help each other, since their stream would measure the scheduler. That also rules out a false degradation in a space on one host's loopback interface.
+
+**Wrong guess.** Asking the helpers for their rates is not enough for a link that was always slow: producers and idle nodes have never received anything. The exchange goes both ways, so idle helpers learn the rate from other nodes.
+
+The simulator degraded a healthy node when all links became slow at once: its link was full of the streams that it served or measured for other nodes. Those now count toward its rate, and postpone its own test.
+It also degraded a node behind two slow paths, whose third source a helper's stream had taken. So the first stage asks all three sources, with no such competition.
+
+A port that drops large packets fails the same test with no byte at all. The periodic probes needed 8 to 10 s to quarantine it, during which its member kept the versions that it could not finish; the self-test does so after 0.7 s.
+Lowering the node's TCP segment size instead would keep it in use. That was not built.

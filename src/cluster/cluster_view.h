@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 #include <memory>
@@ -60,6 +61,16 @@ class ClusterView {
 
   // True if `node` works, but much slower than others. Choose it only if no other node will do.
   bool IsDegraded(NodeId node) const { return snapshot_.GetCondition(node).IsDegraded(); }
+
+  // True if the local node may declare itself degraded. A fault of many nodes must leave most in
+  // use.
+  bool AllowsDegradation() const {
+    constexpr size_t kNodesPerDegradedNode = 5;
+    const size_t count = std::ranges::count_if(snapshot_.conditions, [this](const auto& entry) {
+      return entry.first != local_node_ && entry.second.IsDegraded();
+    });
+    return IsReady() && count < std::max<size_t>(1, map().nodes.size() / kNodesPerDegradedNode);
+  }
 
   // Returns the most recently announced leader.
   std::optional<NodeId> FindLeader(GroupId group) const {

@@ -27,4 +27,12 @@ struct RankPresenceNotice {
   Duration duration{};
 };
 
+// From the same node's LinkMonitor. See NodeCondition.
+struct LinkConditionNotice {
+  static constexpr MessageType kType{Plane::kControl, "LinkCondition"};
+
+  uint64_t link_bytes_per_second = 0;
+  uint64_t peer_link_bytes_per_second = 0;
+};
+
 }  // namespace rostrum

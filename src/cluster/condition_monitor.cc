@@ -35,17 +35,24 @@ bool LeadsAnyGroup(const ClusterView& view) {
 
 ConditionMonitor::ConditionMonitor(Rpc& rpc, const ClusterView& view,
                                    const FailureDetector& detector,
+                                   std::function<void()> on_degradation_change,
                                    const ConditionTunables& tunables)
     : rpc_(rpc),
       loop_(rpc.loop()),
       view_(view),
       detector_(detector),
+      on_degradation_change_(std::move(on_degradation_change)),
       tunables_(tunables),
       handlers_(rpc.dispatcher()) {
   ROSTRUM_CHECK(tunables.Validate().ok());
   handlers_.Register(this, &ConditionMonitor::HandleMeasureStalls);
   handlers_.Register<GetConditionRequest>(
       [this](GetConditionRequest /*request*/) { return GetCondition(); });
+  handlers_.Register<LinkConditionNotice>([this](const LinkConditionNotice& notice) {
+    degradation_.link_bytes_per_second = notice.link_bytes_per_second;
+    degradation_.peer_link_bytes_per_second = notice.peer_link_bytes_per_second;
+    on_degradation_change_();
+  });
   handlers_.Register<RankPresenceNotice>([this](const RankPresenceNotice& notice) {
     if (loop_.HasPassed(ranks_end_time_)) ranks_start_time_ = loop_.GetTime();
     ranks_end_time_ = loop_.MakeDeadline(notice.duration);
@@ -125,10 +132,7 @@ bool ConditionMonitor::IsStalling(const Stalls& stalls) const {
 }
 
 bool ConditionMonitor::MayDegrade() const {
-  const size_t count = std::ranges::count_if(
-      view_.snapshot().conditions, [](const auto& entry) { return entry.second.IsDegraded(); });
-  return view_.IsReady() && !view_.snapshot().is_overloaded &&
-         count < std::max<size_t>(1, view_.map().nodes.size() / tunables_.nodes_per_degraded_node);
+  return view_.AllowsDegradation() && !view_.snapshot().is_overloaded;
 }
 
 Task<> ConditionMonitor::RunSelfTest() {
@@ -151,10 +155,12 @@ Task<> ConditionMonitor::RunSelfTest() {
   Log(LogLevel::kWarning,
       "this node is degraded: it is stalled for {}% of the time, and its neighbors for {}%",
       stalls.percent, *neighbor_percent);
-  degradation_ = {stalls.percent, *neighbor_percent};
+  degradation_.stall_percent = stalls.percent;
+  degradation_.neighbor_stall_percent = *neighbor_percent;
+  on_degradation_change_();
   co_await AwaitRecovery();
   Log(LogLevel::kInfo, "this node is no longer degraded");
-  degradation_ = {};
+  degradation_.stall_percent = degradation_.neighbor_stall_percent = 0;
 }
 
 Task<> ConditionMonitor::AwaitRecovery() {

@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_map.hpp>
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "base/future.h"
@@ -18,6 +19,7 @@ namespace rostrum {
 class ConditionMonitor {
  public:
   ConditionMonitor(Rpc& rpc, const ClusterView& view, const FailureDetector& detector,
+                   std::function<void()> on_degradation_change,
                    const ConditionTunables& tunables = {});
 
   // Call it once per heartbeat interval, whose timer was late by `delay`.
@@ -54,13 +56,14 @@ class ConditionMonitor {
   EventLoop& loop_;
   const ClusterView& view_;
   const FailureDetector& detector_;
+  const std::function<void()> on_degradation_change_;
   const ConditionTunables tunables_;
   uint8_t stalled_ticks_ = 0;  // One bit for each recent tick.
   // A leader has one more timer between two ticks. Its delay counts for the next tick.
   double sample_phase_ = 0;
   Duration sample_delay_{};
   boost::container::flat_map<NodeId, LinkTiming> links_;
-  NodeCondition degradation_;  // Has only the percentages.
+  NodeCondition degradation_;  // Has only the evidence of a degradation.
   TimePoint congestion_end_time_ = TimePoint::min();
   TimePoint ranks_start_time_;
   TimePoint ranks_end_time_ = TimePoint::min();

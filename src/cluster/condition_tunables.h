@@ -1,7 +1,6 @@
 #pragma once
 
 #include <chrono>
-#include <cstddef>
 #include <cstdint>
 
 #include "base/errors.h"
@@ -21,7 +20,6 @@ struct ConditionTunables {
   uint8_t min_stall_ratio = 6;  // Between a degraded node and most of its neighbors.
   Duration retest_interval = std::chrono::seconds(2);
   uint32_t recovery_test_count = 3;
-  size_t nodes_per_degraded_node = 5;  // No further node declares itself degraded.
 
   Duration congested_round_trip_time = std::chrono::milliseconds(150);
   Duration congestion_hold_time = std::chrono::seconds(20);  // It spans the pause between bursts.
@@ -31,13 +29,13 @@ struct ConditionTunables {
         2 * min_stall_time < measurement_time && recovered_stall_percent > 0 &&
         recovered_stall_percent <= degraded_stall_percent && degraded_stall_percent <= 100 &&
         min_stall_ratio > 1 && retest_interval > Duration::zero() && recovery_test_count > 0 &&
-        nodes_per_degraded_node > 1 && congested_round_trip_time > Duration::zero()) {
+        congested_round_trip_time > Duration::zero()) {
       return {};
     }
     return {ErrorCode::kInvalidArgument,
             "ConditionTunables needs positive values, sample_interval < min_stall_time < "
             "measurement_time / 2, recovered_stall_percent <= degraded_stall_percent <= 100, and "
-            "ratios above 1"};
+            "min_stall_ratio > 1"};
   }
 };
 

@@ -70,7 +70,7 @@ class GossipService {
   GossipState state_;
   FailureDetector detector_;
   PeerProber prober_;
-  ConditionMonitor condition_monitor_{rpc_, view_, detector_};
+  ConditionMonitor condition_monitor_{rpc_, view_, detector_, [this] { AnnounceCondition(); }};
   uint64_t condition_revision_ = 0;
   OverloadDetector overload_{view_.settings()};
   bool is_isolated_ = false;

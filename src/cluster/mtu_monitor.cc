@@ -27,11 +27,19 @@ MtuMonitor::MtuMonitor(NodeNetwork& network, const ClusterView& view)
       probe_interval_(view.settings().failure_timeout),
       handlers_(network.GetRpc(Plane::kData).dispatcher()) {
   handlers_.Register(this, &MtuMonitor::HandleProbe);
-  task_.Spawn(RunProbes());
+  task_.Spawn(RunProbes(probe_interval_));
 }
 
-Task<> MtuMonitor::RunProbes() {
-  co_await Sleep(loop_, probe_interval_);
+void MtuMonitor::StartQuarantine() {
+  confirmation_deadline_ = loop_.MakeDeadline((kConfirmationRoundCount + 1) * probe_interval_);
+  SetQuarantined(true);
+  working_peer_.reset();
+  task_.CancelAll();
+  task_.Spawn(RunProbes(Duration::zero()));
+}
+
+Task<> MtuMonitor::RunProbes(Duration initial_delay) {
+  co_await Sleep(loop_, initial_delay);
   TimePoint fault_time = kNoDeadline;
   for (uint32_t dropped_round_count = 0;;) {
     const TimePoint start_time = loop_.GetTime();
@@ -49,8 +57,10 @@ Task<> MtuMonitor::RunProbes() {
     dropped_round_count = is_dropped ? dropped_round_count + 1 : 0;
     fault_time = is_dropped ? std::min(fault_time, loop_.GetTime()) : kNoDeadline;
     const bool is_confirmed = dropped_round_count >= kConfirmationRoundCount;
+    if (result == ProbeResult::kAnswered) confirmation_deadline_ = TimePoint::min();
     // If every link has the fault, a quarantine would only stop the calls that still work.
-    SetQuarantined(is_confirmed && result == ProbeResult::kDroppedOnlyHere);
+    SetQuarantined((is_confirmed && result == ProbeResult::kDroppedOnlyHere) ||
+                   !loop_.HasPassed(confirmation_deadline_));
     if (is_confirmed && !is_quarantined_) {
       RecordShortage(Resource::kPacketSize,
                      "exchanges only small packets with other nodes; check the network's MTU");

@@ -29,6 +29,9 @@ class MtuMonitor {
  public:
   MtuMonitor(NodeNetwork& network, const ClusterView& view);
 
+  // Call it on other evidence of the fault. The quarantine lasts while the probes confirm it.
+  void StartQuarantine();
+
  private:
   // Of the results for several peers, the last in this order counts.
   enum class ProbeResult : uint8_t {
@@ -38,7 +41,7 @@ class MtuMonitor {
     kAnswered,
   };
 
-  Task<> RunProbes();
+  Task<> RunProbes(Duration initial_delay);
   std::vector<NodeId> SelectPeers() const;
   // Evidence from before `fault_time` does not show that the peer's link works.
   Task<ProbeResult> ProbePeer(NodeId peer, TimePoint fault_time);
@@ -54,6 +57,7 @@ class MtuMonitor {
   std::optional<NodeId> working_peer_;
   std::optional<TimePoint> success_time_;
   bool is_quarantined_ = false;
+  TimePoint confirmation_deadline_ = TimePoint::min();  // After StartQuarantine.
   TaskGroup task_;
   RpcHandlers handlers_;
 };

@@ -21,6 +21,7 @@
 #include "net/descriptor_budget.h"
 #include "node/code_locking.h"
 #include "node/feature_level_marker.h"
+#include "node/link/link_monitor.h"
 #include "node/memory_reserve.h"
 #include "node/node.h"
 #include "node/node_log.h"
@@ -92,6 +93,7 @@ class NodeProcess {
   std::unique_ptr<TcpTransfer> transfer_;
   std::optional<Node> node_;
   std::optional<MtuMonitor> mtu_monitor_;
+  std::optional<LinkMonitor> link_monitor_;
   Bytes shutdown_record_;
   ThreadPool contact_writer_{"contact", /*max_thread_count=*/1};
   ThreadPool file_worker_{"data-directory", /*max_thread_count=*/1};
@@ -186,6 +188,8 @@ Status NodeProcess::Start(NodeContact contact, const std::filesystem::path& dire
                                 .directory_memory_bytes = memory_budget_.directory_bytes,
                                 .space_directory_id = *space_directory_id});
   mtu_monitor_.emplace(*network_, node_->view());
+  link_monitor_.emplace(network_->GetRpc(Plane::kData), network_->GetProbeRpc(), node_->view(),
+                        transfer_->resources(), [this] { mtu_monitor_->StartQuarantine(); });
   ROSTRUM_RETURN_IF_ERROR(network_->Start(
       {.arena_descriptor = store_->GetArenaDescriptor(),
        .on_session = std::bind_front(&Node::AcceptSession, &*node_),

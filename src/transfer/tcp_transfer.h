@@ -23,6 +23,7 @@ struct TcpTransferOptions {
 class TcpTransfer : public ChunkFetcher {
  public:
   using ChunkFetcher::ChunkFetcher;
+  using ChunkFetcher::resources;
 
   static std::unique_ptr<TcpTransfer> Create(NodeNetwork& network, Store& store,
                                              const TcpTransferOptions& options);

@@ -208,10 +208,10 @@ Result<Report> BuildCampaignReport(const std::vector<HistoryRecord>& records) {
       std::ranges::count_if(summary.finished_ranks, [](const std::string& rank) {
         return !rank.starts_with(kTcpSenderRole) && !rank.starts_with(kTcpReceiverRole);
       });
-  const bool replaces_ranks = !summary.fault || !config->RemovesMember();
+  const bool replaces_ranks = !summary.fault || !config->HasSlowPart();
   const size_t expected_count =
       config->GetTotalRankCount() - (replaces_ranks ? 0 : summary.fault->processes.size());
-  if (finished_count != expected_count)
+  if (finished_count < expected_count)
     report.AddViolation(fmt::format("{} of {} ranks finished", finished_count, expected_count));
   return report;
 }

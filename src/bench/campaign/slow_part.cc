@@ -35,6 +35,15 @@ Status SlowPart::Inject(const CampaignConfig& config, const std::string& node,
   if (config.HasNetworkFault()) {
     ROSTRUM_RETURN_IF_ERROR(
         ImpairNetwork(config, GetNodeIndex(node), GetNodeIndex(leader), *space.network()));
+    if (config.fault == "small-packets") {
+      // The node leaves the space, so its analysis ranks keep running but cannot finish.
+      const auto is_victim = [&](const RankSpec& rank) {
+        return rank.role == kAnalysisRole && rank.node == node;
+      };
+      for (const RankSpec& rank : ranks.FailRanks(is_victim, SIGCONT))
+        details.processes.insert(rank.GetProcessName());
+      failed_rank_count_ = details.processes.size();
+    }
   } else if (config.fault == "throttled-node") {
     const Duration pause = FromSeconds(ToSeconds(kThrottlePeriod) * (1 - 1 / config.slowdown));
     throttle_ = StartPeriodicThread(kThrottlePeriod,

@@ -50,6 +50,13 @@ std::string DescribeNodeFault(const NodeStatus& node, const SpaceSettings& setti
   if (node.entry.was_drained) return "";
   if (node.entry.state == NodeState::kDead)
     return "is dead: it sent no heartbeat for " + FormatDuration(settings.failure_timeout);
+  if (node.condition.HasSlowLink()) {
+    return fmt::format(
+        "is {}: its link carried {} per second in a self-test, and that of another node {}; check "
+        "its adapter, cable, switch port and MTU",
+        node.is_suspect ? "suspect" : "degraded", FormatSize(node.condition.link_bytes_per_second),
+        FormatSize(node.condition.peer_link_bytes_per_second));
+  }
   if (node.is_suspect)
     return "is suspect: it answered no probe, or sent no heartbeat for " +
            FormatDuration(settings.GetSuspicionTimeout());
@@ -58,8 +65,7 @@ std::string DescribeNodeFault(const NodeStatus& node, const SpaceSettings& setti
   if (node.condition.IsDegraded()) {
     return fmt::format(
         "is degraded: its process was stalled for {}% of the time, and its neighbors' for {}%; "
-        "check "
-        "its CPU limit, swapping and the host's load",
+        "check its CPU limit, swapping and the host's load",
         node.condition.stall_percent, node.condition.neighbor_stall_percent);
   }
   return node.is_ready ? "" : "has not answered as a member: it is starting, exiting or overloaded";
