@@ -187,9 +187,13 @@ void SetReceiveLowWatermark(const FileDescriptor& socket, size_t byte_count) {
   SetOption(socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(byte_count));
 }
 
+void LimitReceiveWindow(const FileDescriptor& socket, uint64_t byte_count) {
+  SetOption(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, static_cast<int>(byte_count));
+}
+
 TcpPath GetTcpPath(const FileDescriptor& socket) {
   const tcp_info info = ReadTcpInfo(socket);
-  return {std::chrono::microseconds(info.tcpi_min_rtt), info.tcpi_advmss};
+  return {std::chrono::microseconds(info.tcpi_min_rtt), info.tcpi_advmss, info.tcpi_rcv_ooopack};
 }
 
 Duration GetTimeSinceLastReceive(const FileDescriptor& socket) {

@@ -38,6 +38,7 @@ struct SendBuffers {
 struct TcpPath {
   Duration min_round_trip_time{};
   uint32_t segment_size = 0;
+  uint32_t reordered_packet_count = 0;  // Received after a gap. Zero before Linux 5.4.
 };
 
 // The usual soft limit of 1,024 exists for select, and is too low for a node's clients and peers.
@@ -61,6 +62,8 @@ Result<FileDescriptor> ConnectToAbstractSocket(std::string_view name);
 void SetAcknowledgementTimeout(const FileDescriptor& socket, Duration timeout);
 // The socket counts as readable only once it has `byte_count` bytes, or an error.
 void SetReceiveLowWatermark(const FileDescriptor& socket, size_t byte_count);
+// Limits the window that `socket` advertises, but not its buffer.
+void LimitReceiveWindow(const FileDescriptor& socket, uint64_t byte_count);
 // Returns zeros if `socket` is not a TCP connection.
 TcpPath GetTcpPath(const FileDescriptor& socket);
 // Returns the bytes that `socket` has accepted and its peer has not acknowledged.

@@ -38,6 +38,25 @@ MutableByteView GetSegmentBuffer() {
 
 }  // namespace
 
+// The kernel replaces the limit whenever it grows the socket's buffer, so each receive repeats it.
+void BulkSocket::ApplyWindow() {
+  // With less, delayed acknowledgements stall the sender.
+  constexpr uint64_t kMinWindowSegmentCount = 2;
+  // The kernel rounds the window to its scale.
+  constexpr uint64_t kWindowRoundingBytes = 2 * kKiB;
+  if (progress_ == nullptr || !path_ || progress_->window_bytes == 0) return;
+  LimitReceiveWindow(socket(),
+                     std::max(progress_->window_bytes.load(),
+                              kMinWindowSegmentCount * path_->segment_size + kWindowRoundingBytes));
+}
+
+TcpPath BulkSocket::SamplePath() {
+  const TcpPath path = GetTcpPath(socket());
+  if (path_) progress_->loss_count += path.reordered_packet_count - path_->reordered_packet_count;
+  path_ = path;
+  return path;
+}
+
 Task<bool> BulkSocket::WaitForInput(TimePoint deadline) {
   pollfd request{.fd = socket_.descriptor().get(), .events = POLLIN};
   while (poll(&request, 1, 0) <= 0) {
@@ -49,6 +68,7 @@ Task<bool> BulkSocket::WaitForInput(TimePoint deadline) {
 
 Task<> BulkSocket::WaitForBytes(size_t byte_count, TimePoint deadline) {
   SetReceiveLowWatermark(socket_.descriptor(), byte_count);
+  ApplyWindow();
   co_await socket_.WaitUntilReadable(deadline);
   SetReceiveLowWatermark(socket_.descriptor(), 1);
 }
@@ -121,6 +141,7 @@ Task<Result<size_t>> BulkSocket::ReceiveSegment(MutableByteView buffer) {
     ROSTRUM_CO_RETURN_IF_ERROR(size);
     if (*size > 0) {
       has_received_ = true;
+      ApplyWindow();
       if (peer_ != nullptr) peer_->RecordReceipt(loop().GetTime());
       co_return size;
     }

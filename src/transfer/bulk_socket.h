@@ -23,6 +23,8 @@ struct ReceiveProgress {
   std::atomic<uint64_t> payload_bytes = 0;
   std::atomic<uint64_t> keepalive_count = 0;
   std::atomic<bool> is_peer_waiting = false;  // The last frame was a keepalive.
+  std::atomic<uint64_t> loss_count = 0;
+  std::atomic<uint64_t> window_bytes = 0;  // The reader sets it. Zero leaves it to the kernel.
 };
 
 // Sends and receives the frames of one bulk connection. Every timeout counts from the last
@@ -43,6 +45,11 @@ class BulkSocket {
   FileDescriptor ReleaseSocket() { return socket_.Release(); }
   // True if the connection failed before its first byte, as one to an exited process does.
   bool IsStale() const { return !has_received_ && !has_timed_out_; }
+
+  // Applies the window of the ReceiveProgress.
+  void ApplyWindow();
+  // Adds the packets that have arrived out of order since the last call to the ReceiveProgress.
+  TcpPath SamplePath();
 
   // Returns false if neither a byte nor an error has arrived by `deadline`.
   Task<bool> WaitForInput(TimePoint deadline);
@@ -81,6 +88,7 @@ class BulkSocket {
   Duration silence_timeout_;
   PeerActivity* peer_;
   ReceiveProgress* progress_;
+  std::optional<TcpPath> path_;
   bool is_corked_ = false;
   bool has_received_ = false;
   bool has_timed_out_ = false;

@@ -10,6 +10,7 @@
 #include "transfer/chunk_transport.h"
 #include "transfer/chunk_writer.h"
 #include "transfer/link_scheduler.h"
+#include "transfer/receive_window.h"
 #include "transfer/served_copies.h"
 
 namespace rostrum {
@@ -63,6 +64,7 @@ class ChunkFetcher : public BulkTransfer, private ChunkTransport {
  private:
   const TransferTunables tunables_;
   TransferResources resources_;
+  ReceiveWindow window_{tunables_};
   uint64_t repeated_bytes_ = 0;
   const std::unique_ptr<RouteTable> routes_;
   const std::unique_ptr<FetchServices> services_;

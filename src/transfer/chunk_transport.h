@@ -55,6 +55,7 @@ struct ConnectionProgress {
   // since.
   bool is_source_waiting = false;
   uint64_t source_wait_count = 0;  // Of those reports.
+  uint64_t loss_count = 0;         // Grows when packets of the last hop are lost or reordered.
   Duration min_round_trip_time{};  // To the first hop; zero while unknown.
 };
 
@@ -74,6 +75,8 @@ class ChunkConnection {
   // inside this call, and none after an error. A silent or unreachable peer is kUnavailable.
   // `on_done` may destroy the connection.
   virtual void ReadBatch(ChunkBatch batch, Callback on_done) = 0;
+  // Limits the bytes in flight on the last hop, but not to less than two packets.
+  virtual void LimitWindow(uint64_t byte_count) = 0;
   virtual ConnectionProgress GetProgress() const = 0;
 };
 

@@ -58,6 +58,7 @@ Task<> CopyFetch::ReviewPeriodically() {
     services_.downlink.CheckForStall();
     if (services_.routes.IsLinkCrowded()) services_.last_crowded_time = services_.loop.GetTime();
     ReviewPaths();
+    for (FetchPath* path : ListPaths()) path->UpdateWindows();
   }
 }
 

@@ -60,6 +60,7 @@ void DetourSet::TryDetours(Duration remaining_time) {
       .source = source,
       .connection_bytes_per_second = GetDirectRate(source),
       .connection_count = direct_path.ChooseConnectionCount(),
+      .elapsed_time = direct_path.busy_time(),
       .remaining_time = remaining_time,
       .has_detour = !detours_.empty(),
       .byte_count = uint64_t{kTrialChunkCount} * targets.front().copy->GetDescriptor().chunk_size};

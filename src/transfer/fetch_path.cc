@@ -105,6 +105,12 @@ void FetchPath::ReleaseUnusedGrants() {
   }
 }
 
+void FetchPath::UpdateWindows() {
+  for (Connection& connection : connections_) {
+    if (!connection.batches.empty()) UpdateWindow(connection);
+  }
+}
+
 void FetchPath::UpdateProgress() {
   const TimePoint now = services_.loop.GetTime();
   const Duration elapsed = now - std::exchange(update_time_, now);
@@ -116,6 +122,8 @@ void FetchPath::UpdateProgress() {
     const ConnectionProgress progress = connection.transport->GetProgress();
     const ConnectionProgress previous = std::exchange(connection.progress, progress);
     has_answered_ |= progress.has_answered;
+    services_.window.RecordRoundTripTime(progress.min_round_trip_time);
+    if (progress.loss_count > previous.loss_count) services_.window.RecordLoss(now);
     if (progress.is_source_waiting || progress.source_wait_count > previous.source_wait_count)
       last_wait_time_ = now;
     if (const uint64_t byte_count = progress.received_bytes - previous.received_bytes) {
@@ -261,8 +269,15 @@ bool FetchPath::AcquireGrant(Connection& connection, uint64_t byte_count) {
   return connection.grant->IsActive();
 }
 
+void FetchPath::UpdateWindow(Connection& connection) {
+  const std::optional<uint64_t> byte_count = services_.window.UpdateShare(
+      connection.window_share, services_.downlink.GetLoad(), services_.loop.GetTime());
+  if (byte_count) connection.transport->LimitWindow(*byte_count);
+}
+
 void FetchPath::StartBatch(Connection& connection, ChunkBatch batch) {
   if (!connection.transport) connection.transport = services_.transport.OpenConnection(target_);
+  if (connection.batches.empty()) UpdateWindow(connection);
   if (chunk_limit_) --*chunk_limit_;
   batch.is_limited_by_reader = IsLimitedByReader();
   for (const uint32_t index : batch.indexes) {

@@ -12,6 +12,7 @@
 #include "transfer/chunk_transport.h"
 #include "transfer/chunk_writer.h"
 #include "transfer/link_scheduler.h"
+#include "transfer/receive_window.h"
 #include "transfer/route_table.h"
 
 namespace rostrum {
@@ -27,6 +28,7 @@ struct FetchServices {
   LinkScheduler& downlink;
   RouteTable& routes;
   std::atomic<TimePoint>& last_crowded_time;
+  ReceiveWindow& window;
 };
 
 // The connections of one fetch on one route, with their batches and measured rates.
@@ -74,6 +76,7 @@ class FetchPath {
   // queue.
   void AbandonChunk(uint32_t index);
   void ReleaseUnusedGrants();
+  void UpdateWindows();
 
   size_t ChooseConnectionCount() const;
 
@@ -98,6 +101,7 @@ class FetchPath {
     std::deque<ChunkBatch> batches;
     uint64_t requested_bytes = 0;
     ConnectionProgress progress;
+    ReceiveWindow::Share window_share;
 
     uint64_t GetBacklogBytes() const {
       return SubtractSaturating(requested_bytes, progress.received_bytes);
@@ -113,6 +117,7 @@ class FetchPath {
   bool IsLimitedByReader() const;
   double EstimateSeconds(uint64_t byte_count) const;
   bool AcquireGrant(Connection& connection, uint64_t byte_count);
+  void UpdateWindow(Connection& connection);
   void StartBatch(Connection& connection, ChunkBatch batch);
   void FinishBatch(Connection& connection, Result<VerifiedChunk> result);
   void CloseConnection(std::list<Connection>::iterator connection);

@@ -29,6 +29,7 @@ constexpr Duration kForegroundAveragingTime = 400ms;
 constexpr uint64_t kMinAveragedBytes = 512 * kKiB;
 constexpr double kMinLinkWeight = 0.1;
 constexpr Duration kPeakDecayTime = 60s;  // Of busy time.
+constexpr int kSustainedTimeFactor = 5;   // In units of the observation time.
 // Spans the pause between two bursts of a campaign.
 constexpr Duration kRecentDuration = 10s;
 // The first readers of a broadcast fetch a few chunks before they learn that it is one.
@@ -75,7 +76,8 @@ LinkScheduler::LinkScheduler(const EventLoop& clock, const TransferTunables& tun
       idle_background_limit_(kMinIdleBackgroundLimit),
       foreground_connection_rate_(kForegroundAveragingTime),
       recent_foreground_connection_rate_(kForegroundAveragingTime / 8),
-      link_rate_(tunables.observation_time) {}
+      link_rate_(tunables.observation_time),
+      long_link_rate_(kSustainedTimeFactor * tunables.observation_time) {}
 
 std::unique_ptr<LinkScheduler::Grant> LinkScheduler::RequestGrant(const Request& request,
                                                                   std::function<void()> on_active) {
@@ -113,6 +115,7 @@ LinkScheduler::Load LinkScheduler::GetLoad() const {
           .foreground_count = foreground_count_,
           .bytes_per_second = link_rate_.GetRate(clock_.GetTime()).value_or(0),
           .peak_bytes_per_second = peak_bytes_per_second_,
+          .sustained_bytes_per_second = sustained_bytes_per_second_,
           .total_bytes = total_bytes_};
 }
 
@@ -131,8 +134,11 @@ TimePoint LinkScheduler::AdvanceTime() {
   }
   if (!active_entries_.empty()) {
     link_rate_.RecordSample(0, FromSeconds(link_weight_ * ToSeconds(elapsed)));
+    long_link_rate_.RecordSample(0, elapsed);
     busy_time_ += elapsed;
-    peak_bytes_per_second_ *= std::exp(-ToSeconds(elapsed) / ToSeconds(kPeakDecayTime));
+    const double decay = std::exp(-ToSeconds(elapsed) / ToSeconds(kPeakDecayTime));
+    peak_bytes_per_second_ *= decay;
+    sustained_bytes_per_second_ *= decay;
   }
   return now;
 }
@@ -143,9 +149,14 @@ void LinkScheduler::RecordProgress(Entry& entry, uint64_t byte_count) {
   entry.moved_bytes += byte_count;
   total_bytes_ += byte_count;
   link_rate_.RecordSample(link_weight_ * amount, {});
+  long_link_rate_.RecordSample(amount, {});
   if (busy_time_ >= tunables_.observation_time && total_bytes_ >= kMinAveragedBytes) {
     const double rate = link_rate_.GetRate(now).value_or(0);
     peak_bytes_per_second_ = std::max(peak_bytes_per_second_, rate);
+    // The first estimates cover less time, so later ones replace them.
+    const bool is_settled = busy_time_ >= kSustainedTimeFactor * tunables_.observation_time;
+    sustained_bytes_per_second_ = std::max(is_settled ? sustained_bytes_per_second_ : 0,
+                                           long_link_rate_.GetRate(now).value_or(0));
     link_weight_ = std::clamp(rate * ToSeconds(tunables_.observation_time) / kMinAveragedBytes,
                               kMinLinkWeight, 1.0);
   }

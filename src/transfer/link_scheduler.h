@@ -60,6 +60,8 @@ class LinkScheduler : public std::enable_shared_from_this<LinkScheduler> {
     uint32_t foreground_count = 0;     // Those of them that hold a share.
     double bytes_per_second = 0;       // Over the latest busy time.
     double peak_bytes_per_second = 0;  // The most that the link has lately been seen to carry.
+    // The same over a longer time, which bursts and late wakeups inflate less.
+    double sustained_bytes_per_second = 0;
     uint64_t total_bytes = 0;
   };
 
@@ -121,9 +123,11 @@ class LinkScheduler : public std::enable_shared_from_this<LinkScheduler> {
   RateEstimator foreground_connection_rate_;
   RateEstimator recent_foreground_connection_rate_;
   RateEstimator link_rate_;
+  RateEstimator long_link_rate_;
   double link_weight_ = 1;  // Of the samples of `link_rate_`.
   Duration busy_time_{};
   double peak_bytes_per_second_ = 0;
+  double sustained_bytes_per_second_ = 0;
   uint64_t total_bytes_ = 0;
 };
 

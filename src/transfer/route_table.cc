@@ -67,14 +67,16 @@ bool RouteTable::IsKnownSlowPath(NodeId source, double connection_bytes_per_seco
 std::optional<RouteTable::TrialReason> RouteTable::FindTrialReason(const Trial& trial) {
   const NodeId source = trial.source;
   const bool has_headroom = !IsLinkFull();
-  if (has_headroom && !trial.has_detour &&
+  const bool is_lagging = IsLagging(trial);
+  if ((has_headroom || is_lagging) && !trial.has_detour &&
       IsKnownSlowPath(source, trial.connection_bytes_per_second) &&
       loop_.HasPassed(GetHistory(source).known_path_backoff.end_time)) {
     return TrialReason::kKnownSlowPath;
   }
   RefillTrialBudget();
   // If this node's link is the cause, one failed trial shows that for all of its transfers.
-  const bool is_other_trial_running = trial_registration_.use_count() > 1 && !HasRecentWin();
+  const bool is_other_trial_running =
+      trial_registration_.use_count() > 1 && !(HasRecentWin() && (has_headroom || is_lagging));
   if (is_other_trial_running || trial_budget_bytes_ <= 0 ||
       !loop_.HasPassed(GetHistory(source).backoff.end_time)) {
     return std::nullopt;
@@ -83,6 +85,7 @@ std::optional<RouteTable::TrialReason> RouteTable::FindTrialReason(const Trial& 
     if (!loop_.HasPassed(headroom_backoff_.end_time)) return std::nullopt;
     return TrialReason::kHeadroom;
   }
+  if (is_lagging) return TrialReason::kLag;
   if (trial.remaining_time < kMinProbeRemainingFactor * tunables_.observation_time ||
       !loop_.HasPassed(probe_backoff_.end_time)) {
     return std::nullopt;
@@ -110,7 +113,7 @@ Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count
 
   // Without evidence from any node, a probe must be cheap for the time that it may save.
   const bool is_worth_trying =
-      survey.HasReaderHeadroom() || (HasRecentWin() && !trial.has_detour) ||
+      survey.HasReaderHeadroom() || trial.reason != TrialReason::kProbe ||
       trial.remaining_time >= kLongTransferFactor * tunables_.observation_time ||
       trial_budget_bytes_ >= kInitialTrialBudgetBytes + static_cast<double>(2 * trial.byte_count);
   if (!is_silent && (!is_worth_trying || survey.ExplainsRate(trial.connection_bytes_per_second,
@@ -210,6 +213,16 @@ bool RouteTable::IsLinkCrowded() const {
   const LinkScheduler::Load load = downlink_.GetLoad();
   return transfer_registration_.use_count() - 1 >= kMinTransferCount && load.bytes_per_second > 0 &&
          load.bytes_per_second >= kMinUtilization * load.peak_bytes_per_second;
+}
+
+// A detour could get an equal share of the link, and has to be twice as fast as the direct path.
+bool RouteTable::IsLagging(const Trial& trial) const {
+  const LinkScheduler::Load load = downlink_.GetLoad();
+  return !trial.has_detour &&
+         std::min(trial.elapsed_time, trial.remaining_time) >=
+             kMinProbeRemainingFactor * tunables_.observation_time &&
+         tunables_.min_detour_speedup * trial.connection_bytes_per_second <
+             load.bytes_per_second / (load.connection_count + 1);
 }
 
 bool RouteTable::HasRecentWin() const {

@@ -42,6 +42,7 @@ class RouteTable {
     kSilence,        // The source has not answered, so the direct path may be cut.
     kHeadroom,       // This node's link has carried much more than it does now.
     kKnownSlowPath,  // It is as slow as when a detour last won, and has none now.
+    kLag,            // The link is full, and its other connections are much faster.
     kProbe,          // Either the link is full, or every path that it has used was slow.
   };
 
@@ -50,6 +51,7 @@ class RouteTable {
     NodeId source{};
     double connection_bytes_per_second = 0;  // These two describe the direct path.
     uint64_t connection_count = 0;
+    Duration elapsed_time{};
     Duration remaining_time{};
     bool has_detour = false;
     uint64_t byte_count = 0;  // What the trial carries through each relay.
@@ -91,6 +93,7 @@ class RouteTable {
   void ForgetDetour(const Route& route, double direct_bytes_per_second);
 
  private:
+  bool IsLagging(const Trial& trial) const;
   bool HasRecentWin() const;
   void ExtendBackoff(TrialBackoff& backoff, Duration min_duration) const;
   void RefillTrialBudget();

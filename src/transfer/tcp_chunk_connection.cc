@@ -55,8 +55,10 @@ class TcpReadState : public std::enable_shared_from_this<TcpReadState> {
             .received_bytes = progress_.payload_bytes,
             .is_source_waiting = progress_.is_peer_waiting,
             .source_wait_count = progress_.keepalive_count,
+            .loss_count = progress_.loss_count,
             .min_round_trip_time = min_round_trip_time_};
   }
+  void LimitWindow(uint64_t byte_count) { progress_.window_bytes = byte_count; }
   void Close();
 
  private:
@@ -199,6 +201,8 @@ Task<Status> TcpReadState::ReceiveBatches(BulkSocket& connection, ReceiverRefere
     const std::lock_guard lock(mutex_);
     if (busy_socket_ == &connection.socket()) busy_socket_ = nullptr;
   });
+  min_round_trip_time_ = connection.SamplePath().min_round_trip_time;
+  connection.ApplyWindow();
   const ChunkBatch* batch = nullptr;  // Appending to a deque moves no element.
   {
     const std::lock_guard lock(mutex_);
@@ -206,14 +210,13 @@ Task<Status> TcpReadState::ReceiveBatches(BulkSocket& connection, ReceiverRefere
     for (const ChunkBatch& unsent_batch : batches_) SendRequests(connection.socket(), unsent_batch);
     batch = &batches_.front();
   }
-  if (min_round_trip_time_.load() == Duration::zero())
-    min_round_trip_time_ = GetTcpPath(connection.socket()).min_round_trip_time;
   while (true) {
     VerifiedChunk duplicate;
     for (const uint32_t index : batch->indexes) {
       auto receive = ReceiveChunk(connection, *references.copy, index,
                                   batch->is_duplicate ? &duplicate : nullptr);
       ROSTRUM_CO_RETURN_IF_ERROR(co_await receive);
+      connection.SamplePath();
     }
     const std::lock_guard lock(mutex_);
     batches_.pop_front();
@@ -273,6 +276,7 @@ class TcpChunkConnection : public ChunkConnection {
   void ReadBatch(ChunkBatch batch, Callback on_done) override {
     state_->ReadBatch(copy_, std::move(batch), std::move(on_done));
   }
+  void LimitWindow(uint64_t byte_count) override { state_->LimitWindow(byte_count); }
   ConnectionProgress GetProgress() const override { return state_->GetProgress(); }
 
  private:

@@ -28,6 +28,11 @@ struct TransferTunables {
   // The time over which a rate is measured before it counts as evidence.
   Duration observation_time = std::chrono::milliseconds(100);
 
+  // After a packet loss, the connections to a node queue this much of its link's time together,
+  // for `window_lifetime`. Zero leaves that to TCP.
+  Duration queue_time = std::chrono::milliseconds(GetTuningValue("ROSTRUM_QUEUE_MILLISECONDS", 10));
+  Duration window_lifetime = std::chrono::minutes(5);
+
   uint64_t max_detour_count = GetTuningValue("ROSTRUM_DETOURS", 4);  // Per fetch.
   // A detour passes its trial if it is this many times as fast as a direct connection.
   double min_detour_speedup = 2;
@@ -56,6 +61,10 @@ struct TransferTunables {
       return {ErrorCode::kInvalidArgument,
               "the batch times must be positive, and 0 < check_interval <= observation_time <= "
               "route_lifetime"};
+    }
+    if (queue_time < Duration::zero() || window_lifetime <= Duration::zero()) {
+      return {ErrorCode::kInvalidArgument,
+              "queue_time must not be negative, and window_lifetime must be positive"};
     }
     if (std::min({connection_bytes_per_second, min_background_share, trial_byte_share}) <= 0 ||
         min_detour_speedup <= 1) {

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <deque>
+#include <numeric>
 
 #include "base/checksum.h"
 #include "base/future.h"
+#include "base/scope_exit.h"
 
 namespace rostrum {
 namespace {
@@ -45,6 +47,7 @@ class SimulatedTransfer::Connection : public ChunkConnection {
         {std::move(batch), std::move(on_done), loop_.MakeDeadline(progress_.min_round_trip_time)});
     if (requests_.size() == 1) task_.Spawn(ReadBatches());
   }
+  void LimitWindow(uint64_t byte_count) override { window_bytes_ = byte_count; }
   ConnectionProgress GetProgress() const override { return progress_; }
 
  private:
@@ -64,6 +67,7 @@ class SimulatedTransfer::Connection : public ChunkConnection {
   // Waits for up to the silence timeout. The result is valid until the next suspension.
   Task<Result<SimulatedTransfer*>> WaitForSource();
   bool IsRouteOpen() const;
+  bool DrawPacketLoss();
 
   SimulatedTransfer& reader_;
   SimulatedBulkPlane& plane_;
@@ -73,6 +77,7 @@ class SimulatedTransfer::Connection : public ChunkConnection {
   std::deque<Request> requests_;
   ObjectDescriptor source_object_;
   ConnectionProgress progress_;
+  uint64_t window_bytes_ = ReceiveWindow::kUnlimitedBytes;
   std::unique_ptr<LinkScheduler::Grant> uplink_grant_;
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
   TaskGroup task_;
@@ -165,13 +170,21 @@ Task<Status> SimulatedTransfer::Connection::WaitForUplink(uint32_t source_index,
 Task<Status> SimulatedTransfer::Connection::Transmit(uint64_t size) {
   const uint64_t max_segment_size = DivideRoundingUp(size, kSegmentsPerChunk);
   for (uint64_t remaining_size = size; remaining_size > 0;) {
-    if (plane_.network.DrawBernoulli(plane_.loss_probability))
-      co_await Sleep(loop_, kRetransmissionTimeout);
+    for (Duration timeout = kRetransmissionTimeout; DrawPacketLoss(); timeout *= 2) {
+      ++progress_.loss_count;
+      co_await Sleep(loop_, timeout);
+      if (!plane_.queue_bytes) break;
+    }
     const Result<SimulatedTransfer*> source = co_await WaitForSource();
     ROSTRUM_CO_RETURN_IF_ERROR(source);
     const uint64_t segment_size = std::min(remaining_size, max_segment_size);
     remaining_size -= segment_size;
-    TimePoint arrival_time;
+    // A window passes once per round trip.
+    const Duration round_trip_time = progress_.min_round_trip_time + plane_.acknowledgement_delay;
+    TimePoint arrival_time = loop_.MakeDeadline(round_trip_time * segment_size / window_bytes_);
+    const auto window = reader_.busy_windows_->insert(reader_.busy_windows_->end(), window_bytes_);
+    const ScopeExit remove_window(
+        [windows = reader_.busy_windows_, window] { windows->erase(window); });
     for (size_t i = 1; i < hops_.size(); ++i) {
       plane_.transfers.at(hops_[i - 1])->resources().sent_bytes += segment_size;
       plane_.transfers.at(hops_[i])->resources().received_bytes += segment_size;
@@ -190,6 +203,18 @@ Task<Status> SimulatedTransfer::Connection::Transmit(uint64_t size) {
   }
   uplink_grant_->RecordProgress(size);
   co_return Status();
+}
+
+// A single connection is paced by its source's link. Several grow their windows until the reader's
+// queue overflows, and a segment then sometimes waits for a retransmission timeout.
+bool SimulatedTransfer::Connection::DrawPacketLoss() {
+  constexpr double kOverflowLossProbability = 0.04;
+  const std::list<uint64_t>& other_windows = *reader_.busy_windows_;
+  const bool overflows =
+      plane_.queue_bytes && !other_windows.empty() &&
+      std::reduce(other_windows.begin(), other_windows.end(), window_bytes_) > plane_.queue_bytes;
+  return plane_.network.DrawBernoulli(plane_.loss_probability +
+                                      (overflows ? kOverflowLossProbability : 0));
 }
 
 // Returns once `future` is ready, or it is time to check the source again.
@@ -242,6 +267,8 @@ TransferTunables DrawTransferTunables(EventLoop& loop) {
           .background_batch_time = draw_time(2, 40),
           .check_interval = draw_time(10, 50),
           .observation_time = draw_time(50, 200),
+          .queue_time = draw_time(0, 40),
+          .window_lifetime = draw_time(100, 60'000),
           .max_detour_count = draw_count(1, 6),
           .min_detour_speedup = 0.1 * draw_count(11, 30),
           .trial_byte_share = 0.01 * draw_count(1, 10),

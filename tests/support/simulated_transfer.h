@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <list>
 #include <map>
 #include <memory>
 
@@ -18,6 +19,11 @@ struct SimulatedBulkPlane {
   double corruption_probability = 0;  // Of each chunk in transit.
   // Of a quarter of a chunk. Its connection then pauses for a retransmission timeout of 200 ms.
   double loss_probability = 0;
+  // The queue of each node's downlink. It loses packets while the windows of its connections
+  // exceed this.
+  std::optional<uint64_t> queue_bytes;
+  // A queue on the way back, which lengthens a window's round trip and not the measured minimum.
+  Duration acknowledgement_delay{};
   TransferTunables tunables;  // For the nodes that start later.
   std::map<NodeId, SimulatedTransfer*> transfers;
 };
@@ -45,6 +51,9 @@ class SimulatedTransfer : public ChunkFetcher {
 
   SimulatedBulkPlane& plane_;
   Rpc& rpc_;
+  // Those of the connections that are receiving a segment.
+  const std::shared_ptr<std::list<uint64_t>> busy_windows_ =
+      std::make_shared<std::list<uint64_t>>();
 };
 
 }  // namespace rostrum

@@ -220,6 +220,35 @@ TEST_P(ChunkFetcherTest, LossesOnACrowdedLinkStartNoDetour) {
   EXPECT_EQ(SumCounter(&TransferCounters::relayed_bytes), 0);
 }
 
+TEST_P(ChunkFetcherTest, BurstsDoNotOverflowTheQueueOfTheirReader) {
+  plane_.queue_bytes = kFullRate / 50;
+  RunBurst(burst_);
+  const uint64_t previous_bytes = SumCounter(&TransferCounters::sent_bytes);
+  for (int burst = 0; burst < 10; ++burst) EXPECT_LT(RunBurst(burst_), 0.85) << burst;
+  EXPECT_LE(SumCounter(&TransferCounters::sent_bytes) - previous_bytes,
+            10 * burst_.size() * kFetchedBytes * 103 / 100);
+}
+
+TEST_P(ChunkFetcherTest, TheWindowGrowsIfAcknowledgementsQueueElsewhere) {
+  plane_.queue_bytes = kFullRate / 50;
+  RunBurst(burst_);
+  plane_.queue_bytes.reset();
+  plane_.acknowledgement_delay = 100ms;
+  // The link needs 0.8 s, and the initial windows 8 s.
+  EXPECT_LT(RunBurst(burst_), 1.3);
+}
+
+TEST_P(ChunkFetcherTest, ASlowPathGetsADetourWhileOtherTransfersFillTheLink) {
+  network_.SetPathRate(NodeId{1}, NodeId{kReader}, kFullRate / 20);
+  // An earlier probe has failed.
+  for (int burst = 0; burst < 8; ++burst) RunBurst({{2, kReader}, {3, kReader}, {4, kReader}});
+  const Future<Outcome> long_fetch =
+      StartFetch(kReader, StoreObject({2}, 15 * kFetchedBytes), {.sources = {NodeId{2}}});
+  // The direct path needs 4 s.
+  EXPECT_LT(RunBurst({{1, kReader}}), 1);
+  WaitForSuccess(long_fetch);
+}
+
 TEST_P(ChunkFetcherTest, ASourceThatWaitsForItsProducerGetsNoDetour) {
   const ObjectDescriptor object = StoreObject({2});
   nodes_[2].transfer.SetLinkRate(kFullRate / 20);
