@@ -98,6 +98,14 @@ Result<SpaceStatus> BenchSpace::FetchStatus(const std::string& node) const {
   return (*client)->Call(session::StatusRequest{.timeout = std::chrono::seconds(1)});
 }
 
+Status BenchSpace::ReplaceNode(const std::string& node) {
+  const Result<SpaceDirectory> directory = SpaceDirectory::Open(path_);
+  ROSTRUM_RETURN_IF_ERROR(directory);
+  ROSTRUM_RETURN_IF_ERROR(
+      RemoveRecursively(directory->GetNodeDirectory(temporary_directory_ / "data", node)));
+  return local_space()->Start({kStartTimeout, IsInterrupted}).status();
+}
+
 void BenchSpace::KeepDiagnostics() {
   keeps_diagnostics_ = !std::filesystem::is_empty(temporary_directory_);
   PrintError("the history is in " + history_directory_.string());

@@ -45,6 +45,9 @@ class BenchSpace {
   // Asks `node`, or a node on this host if it is empty.
   Result<SpaceStatus> FetchStatus(const std::string& node = {}) const;
 
+  // Deletes the files of a local node that has exited, and starts it again.
+  Status ReplaceNode(const std::string& node);
+
   // Keeps the history and the node logs after destruction, and prints where they are.
   void KeepDiagnostics();
 
@@ -59,7 +62,8 @@ class BenchSpace {
   std::optional<LocalSpace> local_space_;
 };
 
-// The inverse of the naming of local nodes.
+// Convert between the index and the name of a local node.
+inline std::string GetNodeName(uint32_t node_index) { return "n" + std::to_string(node_index); }
 inline uint32_t GetNodeIndex(const std::string& node_name) {
   return std::stoul(node_name.substr(1));
 }

@@ -82,6 +82,15 @@ def test_uneven_network_limits_plain_tcp(disk_directory, options):
     assert len(phases["bursts"]) == 3
 
 
+def test_aged_space_keeps_its_objects_through_a_stall_and_a_fault(disk_directory):
+    faults = {"fault": "kill-node", "stall": "analysis", "stall_duration": "1s"}
+    arguments = make_campaign_arguments(nodes=6, ram="32MB", data_dir=disk_directory, **faults)
+    report = run_report(*arguments, "--aged", "--aged-objects=3000")
+    assert report["acknowledged_count"] == 32
+    # The backlog is half of an arena from each node.
+    assert report["verified_aged_count"] >= 3000 + 6 * 8
+
+
 def test_stalled_campaign_spills_and_reads_back(disk_directory):
     stall = {"stall": "analysis", "stall_period": 2, "stall_duration": "4s", "periods": 16}
     uneven = {"size_spread": 0.5, "busy_ranks": 1, "busy_factor": 2}

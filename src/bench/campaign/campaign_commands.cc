@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "bench/campaign/aged_campaign.h"
 #include "bench/campaign/campaign_driver.h"
 #include "bench/campaign/campaign_report.h"
 #include "bench/campaign/repair_benchmark.h"
@@ -12,10 +13,12 @@ namespace {
 
 constexpr uint32_t kMaxRankCount = 100'000;
 constexpr uint32_t kMaxPeriodCount = 10'000'000;
+constexpr uint32_t kMaxAgedObjectCount = 1'000'000'000;
 
-void AddCountOption(CLI::App& command, const std::string& name, uint32_t& value, uint32_t min_value,
-                    uint32_t max_value, const std::string& description) {
-  command.add_option(name, value, description)
+CLI::Option* AddCountOption(CLI::App& command, const std::string& name, uint32_t& value,
+                            uint32_t min_value, uint32_t max_value,
+                            const std::string& description) {
+  return command.add_option(name, value, description)
       ->capture_default_str()
       ->check(CLI::Range(min_value, max_value).description(""));
 }
@@ -147,7 +150,16 @@ void AddCampaignCommand(CLI::App& bench) {
   const auto options = std::make_shared<CampaignOptions>();
   AddCampaignOptions(command, *options);
   AddSharedDirectoryOptions(command, options->shared_directory);
-  SetAction(command, [options] { return RunCampaign(*options); });
+  const auto object_count = std::make_shared<uint32_t>(1'000'000);
+  CLI::Option* aged = command.add_flag("--aged")
+                          ->description("First fill the space, and replace two of its nodes")
+                          ->excludes("--space");
+  AddCountOption(command, "--aged-objects", *object_count, 0, kMaxAgedObjectCount,
+                 "Small objects that stay in it")
+      ->needs(aged);
+  SetAction(command, [options, object_count, aged] {
+    return aged->count() > 0 ? RunAgedCampaign(*options, *object_count) : RunCampaign(*options);
+  });
 }
 
 void AddSpillCommand(CLI::App& bench) {

@@ -66,6 +66,7 @@ class CampaignDriver {
                        WallTime due_time);
   const NodeContact& ChooseVictim(const RunSummary& summary,
                                   const std::string& controller_leader) const;
+  Status CallAfterRun() const;
   Status DeleteStreams();
 
   // These fail if a rank fails, the user interrupts, or the run makes no progress.
@@ -117,7 +118,7 @@ Status CampaignDriver::Run() {
   }
   sampler_.reset();
   if (config_.measure_limit && !config_.HasFault()) ROSTRUM_RETURN_IF_ERROR(MeasureLimit(1));
-  if (options_.after_run) ROSTRUM_RETURN_IF_ERROR(options_.after_run(space_));
+  if (options_.after_run) ROSTRUM_RETURN_IF_ERROR(CallAfterRun());
   return IsCoordinator() && space_.local_space() == nullptr ? DeleteStreams() : Status();
 }
 
@@ -335,6 +336,17 @@ const NodeContact& CampaignDriver::ChooseVictim(const RunSummary& summary,
                       std::ranges::count(leaders, node.name) > 0,
                       producer_nodes.contains(node.name));
   });
+}
+
+Status CampaignDriver::CallAfterRun() const {
+  const Result<SpaceStatus> status = space_.FetchStatus();
+  ROSTRUM_RETURN_IF_ERROR(status);
+  std::vector<NodeContact> nodes = ListUpNodes(*status);
+  if (config_.HasSlowPart()) {
+    const std::string slow_node = ChooseNode(kAnalysisRole, 0);
+    std::erase_if(nodes, [&](const NodeContact& node) { return node.name == slow_node; });
+  }
+  return options_.after_run(space_, nodes);
 }
 
 Status CampaignDriver::DeleteStreams() {

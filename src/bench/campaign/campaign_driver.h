@@ -28,7 +28,8 @@ struct CampaignOptions {
 
   // Optional hooks for benchmarks that are built on the campaign.
   std::function<Status(BenchSpace&)> before_run;
-  std::function<Status(BenchSpace&)> after_run;
+  // `nodes` are those that no fault has hit.
+  std::function<Status(BenchSpace&, const std::vector<NodeContact>& nodes)> after_run;
 };
 
 // Runs the selected ranks to their end. If that is every rank, also prints the report.

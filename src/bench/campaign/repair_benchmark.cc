@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "base/errors.h"
-#include "bench/fan_in/fan_in_run.h"
+#include "bench/client_threads.h"
 #include "bench/payload.h"
 #include "bench/run_summary.h"
 #include "bench/statistics.h"
@@ -35,7 +35,7 @@ class RepairBenchmark {
       : options_(options), config_(options.campaign.config) {}
 
   Status PutRetainedVersions(BenchSpace& space);
-  Status VerifyRetainedVersions(BenchSpace& space) const;
+  Status VerifyRetainedVersions(BenchSpace& space, const std::vector<NodeContact>& nodes) const;
   void ExtendReport(const std::vector<HistoryRecord>& records, Report& report) const;
 
  private:
@@ -51,7 +51,7 @@ Status RepairBenchmark::PutRetainedVersions(BenchSpace& space) {
   const uint32_t node_count = options_.campaign.space.local.node_count;
   retained_versions_.resize(size_t{node_count} * options_.retained_count);
   fmt::print(stderr, "Putting {} retained versions\n", retained_versions_.size());
-  ClientThreads threads(space, *space.network());
+  ClientThreads threads(space, space.network());
   for (uint32_t node = 0; node < node_count; ++node) {
     threads.Start(node, [this, node, node_count](Client& client, const CallOptions& call) {
       const std::string name = GetRetainedName(node);
@@ -68,17 +68,15 @@ Status RepairBenchmark::PutRetainedVersions(BenchSpace& space) {
   return threads.Join();
 }
 
-Status RepairBenchmark::VerifyRetainedVersions(BenchSpace& space) const {
-  const Result<SpaceStatus> status = space.FetchStatus();
-  ROSTRUM_RETURN_IF_ERROR(status);
+Status RepairBenchmark::VerifyRetainedVersions(BenchSpace& space,
+                                               const std::vector<NodeContact>& nodes) const {
   // Nothing is timed any more, so the links need not be slow.
   constexpr uint64_t kLinkRateFactor = 10;
   std::vector<uint32_t> hosts(options_.campaign.space.local.node_count);
   std::iota(hosts.begin(), hosts.end(), 0);
   ROSTRUM_RETURN_IF_ERROR(
       space.network()->SetLinkRate(hosts, kLinkRateFactor * config_.network.link_rate));
-  const std::vector<NodeContact> nodes = ListUpNodes(*status);
-  ClientThreads threads(space, *space.network());
+  ClientThreads threads(space, space.network());
   for (size_t first = 0; first < nodes.size(); ++first) {
     threads.Start(
         GetNodeIndex(nodes[first].name), [&, first](Client& client, const CallOptions& call) {

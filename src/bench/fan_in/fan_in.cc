@@ -137,7 +137,7 @@ Status FanInDriver::PublishModel() {
 Status FanInDriver::PutModel(int64_t step, uint64_t size) {
   Bytes payload(size);
   FillPayload(MakePayloadSeed(kModelName, step), payload);
-  ClientThreads writer(space_, network_);
+  ClientThreads writer(space_, &network_);
   writer.Start(0, [&](Client& client, const CallOptions& call) {
     return client.Put(kModelName, ByteView(payload), {.step = step}, call).status();
   });
@@ -167,8 +167,8 @@ std::vector<uint32_t> FanInDriver::ListNodes(NodeRole role) const {
 Status FanInDriver::RunBroadcast() {
   const uint32_t read_count = config_.reader_nodes * config_.readers_per_node;
   start_time_ = Clock::now() + 200ms + read_count * 10ms;  // Every client connects first.
-  ClientThreads readers(space_, network_);
-  ClientThreads impaired_readers(space_, network_);
+  ClientThreads readers(space_, &network_);
+  ClientThreads impaired_readers(space_, &network_);
   for (uint32_t node = 0; node < roles_.size(); ++node) {
     for (uint32_t i = 0; roles_[node] != NodeRole::kHolder && i < config_.readers_per_node; ++i) {
       const Duration delay = config_.arrival_spread * std::ssize(reads_) / read_count;

@@ -2,15 +2,12 @@
 // connection, because hundreds of them must start within a millisecond.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
-#include <functional>
-#include <future>
-#include <list>
 #include <nlohmann/json.hpp>
 
 #include "base/clock.h"
 #include "bench/bench_space.h"
+#include "bench/client_threads.h"
 #include "bench/history.h"
 #include "launch/shaped_network.h"
 
@@ -48,31 +45,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FanInConfig, reader_nodes, readers_per_node, 
                                    poll_interval, campaign_pairs, snapshot_size, period)
 
 inline constexpr const char* kModelName = "model";
-
-inline std::string GetNodeName(uint32_t node_index) { return "n" + std::to_string(node_index); }
-
-// Runs functions on their own threads, each with a client on the host of one node.
-class ClientThreads {
- public:
-  // `call` is interrupted by Stop.
-  using Function = std::function<Status(Client& client, const CallOptions& call)>;
-
-  ClientThreads(const BenchSpace& space, const ShapedNetwork& network)
-      : space_(space), network_(network) {}
-  ~ClientThreads() { std::ignore = Stop(); }
-
-  // Returns once the client has connected.
-  void Start(uint32_t node_index, Function function);
-  // These join the threads, and return the first error that Stop did not cause.
-  Status Join();
-  Status Stop();
-
- private:
-  const BenchSpace& space_;
-  const ShapedNetwork& network_;
-  std::atomic<bool> is_stopping_ = false;
-  std::list<std::future<Status>> outcomes_;
-};
 
 // Returns false if `call` is interrupted before `time`.
 bool SleepUntil(TimePoint time, const CallOptions& call);

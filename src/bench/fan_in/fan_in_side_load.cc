@@ -71,7 +71,7 @@ void AddComparison(Report& report, const std::string& key, const std::string& la
 
 Status MeasurePollers(const FanInConfig& config, const BenchSpace& space,
                       const ShapedNetwork& network, Report& report) {
-  ClientThreads pollers(space, network);
+  ClientThreads pollers(space, &network);
   const TimePoint start_time = Clock::now();
   for (uint32_t i = 0; i < config.pollers; ++i) {
     const TimePoint first_time = start_time + config.poll_interval * i / config.pollers;
@@ -80,7 +80,7 @@ Status MeasurePollers(const FanInConfig& config, const BenchSpace& space,
   }
   std::vector<double> alone;
   std::vector<double> loaded;
-  ClientThreads writer(space, network);
+  ClientThreads writer(space, &network);
   writer.Start(0, std::bind_front(TimeCommits, std::ref(alone), std::ref(loaded)));
   ROSTRUM_RETURN_IF_ERROR(writer.Join());
   ROSTRUM_RETURN_IF_ERROR(pollers.Stop());

@@ -19,7 +19,7 @@ Status MeasurePollers(const FanInConfig& config, const BenchSpace& space,
 class SideCampaign {
  public:
   SideCampaign(const FanInConfig& config, const BenchSpace& space, const ShapedNetwork& network)
-      : config_(config), producers_(space, network), consumers_(space, network) {}
+      : config_(config), producers_(space, &network), consumers_(space, &network) {}
 
   // Starts the ranks on the first of `nodes`, and returns after enough periods for a baseline.
   Status Start(Client& client, const std::vector<uint32_t>& nodes);
