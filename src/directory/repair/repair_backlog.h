@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/clock.h"
@@ -13,7 +14,8 @@ class RepairBacklog {
  public:
   struct Repair {
     TimePoint overdue_time;
-    uint32_t refusal_count = 0;  // For lack of capacity.
+    TimePoint rack_wait_end_time = kNoDeadline;  // Set once no preferred rack had a target.
+    uint32_t refusal_count = 0;                  // For lack of capacity.
     bool is_active = false;
   };
 
@@ -27,6 +29,12 @@ class RepairBacklog {
   // These require an entry for `id`. RemoveRepair requires that it is not active.
   void SetActive(VersionId id, bool is_active) { repairs_[id].is_active = is_active; }
   void RecordRefusal(VersionId id) { ++repairs_[id].refusal_count; }
+  // Returns the earliest `end_time` of all calls.
+  TimePoint StartRackWait(VersionId id, TimePoint end_time) {
+    Repair& repair = repairs_[id];
+    repair.rack_wait_end_time = std::min(repair.rack_wait_end_time, end_time);
+    return repair.rack_wait_end_time;
+  }
   void RemoveRepair(VersionId id) {
     repairs_.EraseKey(id);
     if (repairs_.size() == 0) *this = RepairBacklog();  // It can have had millions of entries.

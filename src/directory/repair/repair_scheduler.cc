@@ -111,7 +111,14 @@ std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id) {
   for (const Replica& replica : replicas) {
     if (GetPermissions(replica, state_.map()).is_permanent) holders.push_back(replica.node);
   }
-  const RackSpread::RackList avoided_racks = racks_.ListAvoidedRacks(holders);
+  RackSpread::RackList avoided_racks = racks_.ListAvoidedRacks(holders);
+  if (!avoided_racks.empty() && !SampleTarget(covered_domains, avoided_racks)) {
+    // No later repair spreads the version over racks. Within the failure timeout, a suspicion is
+    // refuted or confirmed, and a target that failed is tried again.
+    const TimePoint end_time = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+    if (!context_.loop().HasPassed(backlog_.StartRackWait(id, end_time))) return std::nullopt;
+    avoided_racks.clear();
+  }
   // A node whose own copy has failed replaces it only if no other node is drawn.
   const auto estimate_cost = [&](NodeId node) {
     const auto replica = std::ranges::find(replicas, node, &Replica::node);
@@ -155,7 +162,7 @@ std::optional<NodeId> RepairScheduler::SampleTarget(const DomainList& covered_do
     if (IsUsableTarget(node, covered_domains) && racks_.IsOutsideRacks(node, avoided_racks))
       return node;
   }
-  return avoided_racks.empty() ? std::nullopt : SampleTarget(covered_domains, {});
+  return std::nullopt;
 }
 
 Task<> RepairScheduler::DispatchRepairs() {
@@ -294,9 +301,10 @@ Task<Status> RepairScheduler::RequestReplica(Transfer transfer, ReplicateVersion
     co_await first_reply->Wait(loop.MakeDeadline(interval));
   }
   const Status status = first_reply->GetValue().status();
-  // kAlreadyExists means that the target may still find the copy on its disk.
+  // kAlreadyExists means that the target may still find the copy on its disk. The request also
+  // fails at a healthy target if the version has retired, or an earlier leader's repair came first.
   if (!status.ok() && status.code() != ErrorCode::kAlreadyExists &&
-      status.code() != ErrorCode::kCancelled) {
+      status.code() != ErrorCode::kCancelled && NeedsRepair(transfer.version)) {
     RecordTargetFailure(transfer, status.code());
   }
   co_return status;

@@ -71,8 +71,9 @@ class FakeHolder {
     auto offer = OfferCopy(request.record.object.id);
     const Result<OfferReplicasRequest::Reply> decisions = co_await offer;
     ROSTRUM_CO_RETURN_IF_ERROR(decisions);
-    if (!decisions->front()) copies.erase(request.record.object.id);
-    co_return LoadReport{};
+    if (decisions->front()) co_return LoadReport{};
+    copies.erase(request.record.object.id);
+    co_return Status(ErrorCode::kNotFound, "the shard did not accept the replica");
   }
 
   EventLoop& loop_;

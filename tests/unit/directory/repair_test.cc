@@ -139,6 +139,65 @@ TEST_F(RepairTest, MovesEveryReplicaOffADrainingNode) {
   EXPECT_EQ(CountUnderProtected(), 0);
 }
 
+TEST_F(RepairTest, RetiredVersionDoesNotExcludeItsTarget) {
+  map_.streams["s"].options.until_consumed = {"g"};
+  for (const uint64_t node : {4, 8, 9, 10, 11, 12}) SetNodeState(node, NodeState::kDraining);
+  // Nodes 1, 3 and 7 are the only targets.
+  PutVersions(60, {5, 6});
+  KillNode(5);
+  for (Version version = 1; version <= 15; version += 3) {
+    loop_.RunFor(milliseconds(3));
+    ASSERT_TRUE(CallShard(AckRequest{{}, "s/a", "g", version, version + 2}).ok());
+    ASSERT_TRUE(loop_.RunUntil([&] { return ListRepairedVersions().size() > version + 2; },
+                               milliseconds(50)));
+  }
+}
+
+// Nodes 5, 7, 9 and 11 are in one rack, and all others in a second.
+class TwoRackRepairTest : public RepairTest {
+ protected:
+  TwoRackRepairTest() {
+    map_.failure_domain = FailureDomain::kNode;
+    for (auto& [node, entry] : map_.nodes) {
+      entry.domain = DomainId{static_cast<uint32_t>(ToInteger(node))};
+      entry.contact.rack = ToInteger(node) >= 5 && ToInteger(node) % 2 == 1 ? "small" : "large";
+    }
+    PublishMap();
+    PutVersions(10, {5, 6});
+  }
+
+  void SetSmallRackFull(bool is_full) {
+    for (const uint64_t node : {7, 9, 11}) GetHolder(node).is_full = is_full;
+  }
+  size_t CountCopiesInSmallRack() {
+    return GetHolder(7).copies.size() + GetHolder(9).copies.size() + GetHolder(11).copies.size();
+  }
+};
+
+TEST_F(TwoRackRepairTest, DrainWaitsForARackThatRefusesBriefly) {
+  SetSmallRackFull(true);
+  SetNodeState(5, NodeState::kDraining);
+  loop_.RunFor(seconds(2));
+  SetSmallRackFull(false);
+  loop_.RunFor(seconds(1));
+  EXPECT_THAT(GetHolder(5).copies, IsEmpty());
+  EXPECT_EQ(CountCopiesInSmallRack(), 10);
+}
+
+TEST_F(TwoRackRepairTest, RepairUsesTheSameRackAfterTheFailureTimeout) {
+  SetSmallRackFull(true);
+  KillNode(5);
+  loop_.RunFor(SpaceSettings().failure_timeout + seconds(1));
+  EXPECT_EQ(CountUnderProtected(), 0);
+  EXPECT_EQ(CountCopiesInSmallRack(), 0);
+}
+
+TEST_F(TwoRackRepairTest, RepairDoesNotWaitForADeadRack) {
+  for (const uint64_t node : {5, 7, 9, 11}) KillNode(node);
+  loop_.RunFor(milliseconds(200));
+  EXPECT_EQ(CountUnderProtected(), 0);
+}
+
 TEST_F(RepairTest, VersionIsLostAfterTheGracePeriod) {
   PutVersion("s/a", {5, 6});
   KillNode(5);
