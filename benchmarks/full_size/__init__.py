@@ -1,0 +1,1 @@
+"""The campaign on many hosts, in independent phases. docs/benchmarks.md describes them."""
