@@ -309,8 +309,9 @@ Task<> LinkMonitor::AwaitRecovery(Measurement evidence) {
       if (helper != source) controls.emplace_back(helper, source);
     }
     std::list<ProbeStream> streams;
-    auto measurement = MeasureLink(streams, {source}, std::move(controls), tunables_.measurement_time,
-                                   evidence.helper_bytes_per_second, tunables_.healthy_rate_share);
+    auto measurement =
+        MeasureLink(streams, {source}, std::move(controls), tunables_.measurement_time,
+                    evidence.helper_bytes_per_second, tunables_.healthy_rate_share);
     const Measurement result = co_await measurement;
     // A busy source gives no stream that share.
     const bool has_improved = result.helper_bytes_per_second > 0 &&

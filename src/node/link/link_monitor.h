@@ -124,7 +124,7 @@ class LinkMonitor {
   TimePoint max_reference_expiry_time_ = TimePoint::min();
   TimePoint full_token_time_;  // When the node has `max_token_count` again.
   LinkBytes padding_bytes_;    // Includes the tests of other nodes.
-  TimePoint padding_time_;   // When that last grew.
+  TimePoint padding_time_;     // When that last grew.
   TaskGroup helper_task_;
   TaskGroup task_;
   RpcHandlers handlers_;

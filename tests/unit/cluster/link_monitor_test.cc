@@ -153,7 +153,7 @@ TEST(LinkMonitorTest, ASlowLinkIsDegradedUntilItRecovers) {
     ASSERT_TRUE(test.RunUntilState(test.consumer, true, 1s));
     const NodeCondition condition =
         test.GetView(test.observer).snapshot().GetCondition(test.consumer);
-    EXPECT_NEAR(condition.link_bytes_per_second, kHealthyLinkRate / 10, kHealthyLinkRate / 20);
+    EXPECT_NEAR(condition.link_bytes_per_second, 0.1 * kHealthyLinkRate, 0.05 * kHealthyLinkRate);
     EXPECT_GT(condition.peer_link_bytes_per_second, kHealthyLinkRate / 3);
     EXPECT_EQ(test.RecordDegradedNodes(10s), std::set{test.consumer});
 

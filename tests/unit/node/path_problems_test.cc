@@ -1,5 +1,6 @@
 #include "node/admin/path_problems.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 namespace rostrum {
