@@ -16,6 +16,7 @@ def start_hung_checkpoint(cluster, fault_library, stream):
         "SPILL_FAULT_PATH": "rostrum-pack-",
     }
     command = [EXECUTABLE, "checkpoint", directory, f"--space={cluster.space}", "--stream", stream]
+    command.append("--max-pinned=1GB")  # At the default, it would release the pins by itself.
     with spawn_process(command, env=os.environ | variables) as process:
         try:
             wait_until(lambda: any(directory.glob("rostrum-pack-*")))
@@ -46,7 +47,7 @@ def check_pins_expire(start_cluster, fault_library, retires_model):
         with start_hung_checkpoint(cluster, fault_library, "snapshot"):
             for info in snapshots:
                 client.ack(info.name, info.version, "analysis")
-        cluster.wait_for_status(lambda status: count_used_bytes(status) > 100e6, 5)
+            cluster.wait_for_status(lambda status: count_used_bytes(status) > 100e6)
         cluster.wait_for_status(lambda status: count_used_bytes(status) < 20e6, 30, "pin expiry")
 
 
