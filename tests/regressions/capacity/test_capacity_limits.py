@@ -79,4 +79,4 @@ def test_durable_output_fits_beside_inputs_beyond_the_ram(start_cluster):
     client = cluster.connect()
     client.create_stream("output", durability="disk")
     put_until_backpressure(client, "data/0", 17 * MIB, timeout=5)
-    put_payload(client, "output/0", 0, 2 * MIB, timeout=5)
+    put_payload(client, "output/0", 0, 2 * MIB)

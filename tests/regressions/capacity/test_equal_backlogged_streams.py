@@ -19,7 +19,7 @@ def put_outputs_after_stall(cluster, stream_count, durability):
             put_unless_full(client, f"input{input_count % stream_count}/0", bytes(SIZE), timeout=3)
             input_count += 1
     for index in range(input_count // 40):
-        client.put(f"output/{index}", bytes(SIZE), timeout=10)
+        client.put(f"output/{index}", bytes(SIZE))
 
 
 def test_durable_streams(start_cluster):

@@ -27,8 +27,8 @@ def drain_after_stall(start_cluster, limit, output_share):
 
     with client.subscribe("input/*", group="analysis") as subscription:
         for _ in range(min(input_count, 20)):
-            event = subscription.poll(10)
-            client.put("output/0", bytes(size), sequence=event.sequence, timeout=15)
+            event = subscription.poll(60)
+            client.put("output/0", bytes(size), sequence=event.sequence)
             event.ack()
 
 

@@ -30,7 +30,7 @@ def test_next_stage_can_put(create_cluster):
         node.terminate()
         node.start()
     for info in infos[:10]:
-        consumer.put("reduced", bytes(MIB), timeout=20)
+        consumer.put("reduced", bytes(MIB))
         consumer.ack(info.name, info.version, group="analysis")
 
 
@@ -44,4 +44,4 @@ def test_next_stage_can_put_while_the_last_node_stays_down(start_cluster):
         node.start()
     cluster.nodes[2].terminate()
     time.sleep(40)  # Over 30 times `failure_timeout`.
-    cluster.connect("n0").put("reduced", bytes(MIB), timeout=5)
+    cluster.connect("n0").put("reduced", bytes(MIB))

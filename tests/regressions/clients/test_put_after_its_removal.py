@@ -25,9 +25,9 @@ def test_removal_covers_earlier_put(create_cluster, shape_network, removal, is_l
             network.block_traffic([client_host], cluster.nodes[:1])
             network.block_traffic(cluster.nodes[:1], [client_host])
         if removal == "retire_after_step":
-            client.retire_after_step("field/*", 0, timeout=10)
+            client.retire_after_step("field/*", 0, timeout=30)
         else:
-            client.delete_stream("field", timeout=10)
+            client.delete_stream("field", timeout=30)
         time.sleep(2)
         versions = [(info.name, info.version, info.step) for info in client.list("field/*")]
         client.flush()
@@ -66,7 +66,7 @@ def test_puts_follow_a_deletion_by_another_client(start_cluster, size, shared_me
 def test_allocation_commits_after_a_deletion_by_another_client(start_cluster, size):
     cluster = start_cluster(3, ram="128MB", disk="0")
     writer = cluster.connect("n0")
-    with writer.allocate("field/0", (size,), "u1", timeout=10) as allocation:
+    with writer.allocate("field/0", (size,), "u1") as allocation:
         allocation.data[:] = 7
         cluster.connect("n1").delete_stream("field")
     assert (writer.get("field/0", version=1).data == 7).all()

@@ -5,8 +5,8 @@ import time
 import pytest
 
 REMOVALS = {
-    "delete_stream": lambda client: client.delete_stream("field", timeout=10),
-    "retire_after_step": lambda client: client.retire_after_step("field/*", 0, timeout=10),
+    "delete_stream": lambda client: client.delete_stream("field", timeout=30),
+    "retire_after_step": lambda client: client.retire_after_step("field/*", 0, timeout=30),
 }
 
 

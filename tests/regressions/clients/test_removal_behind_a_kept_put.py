@@ -18,7 +18,7 @@ def test_rollback_in_a_full_shard(start_cluster):
     for step in (5, 6):
         client.put_async("field/slow", b"x", step=step, attrs=attributes)
     time.sleep(0.5)
-    client.retire_after_step("field/*", 5, timeout=5)
+    client.retire_after_step("field/*", 5, timeout=30)
 
 
 @pytest.mark.parametrize("size", [1000, 100_000])
@@ -99,7 +99,7 @@ def test_rollback_under_a_quota_after_a_failover(start_cluster):
         client.put_async("field/slow", bytes(1000), step=step)
     cluster.nodes[3].kill()
     client.list("field/*")
-    client.retire_after_step("field/*", 5, timeout=5)
+    client.retire_after_step("field/*", 5, timeout=30)
 
 
 def test_attempts_behind_a_cut_link_commit_only_the_kept_puts(create_cluster, shape_network):

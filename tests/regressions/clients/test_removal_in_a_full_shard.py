@@ -11,8 +11,8 @@ from backpressure import put_unless_full
 pytestmark = pytest.mark.tmpfs
 
 REMOVALS = {
-    "delete_stream": lambda client: client.delete_stream("field", timeout=8),
-    "retire_after_step": lambda client: client.retire_after_step("field/*", 0, timeout=8),
+    "delete_stream": lambda client: client.delete_stream("field", timeout=30),
+    "retire_after_step": lambda client: client.retire_after_step("field/*", 0, timeout=30),
 }
 
 

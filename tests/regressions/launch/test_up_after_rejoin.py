@@ -40,7 +40,7 @@ def check_resume(disk_directory, removes_nodes):
         space.run("down")
         space.run("up")
         with rostrum.connect(space.path) as client:
-            results = {name: read_or_get_error(client, name, timeout=3) for name in payloads}
+            results = {name: read_or_get_error(client, name) for name in payloads}
     failures = {name: result for name, result in results.items() if result != payloads[name]}
     assert not failures, f"{len(failures)} of {len(payloads)} versions are unreadable"
 

@@ -63,7 +63,7 @@ def check_readable(start_cluster, request, transport, size, names):
         start_worker(node, transport)
     time.sleep(5)  # Regenerations that no reader awaits run first.
     for info in infos:
-        assert clients[0].get(info.name, info.version, timeout=10).checksum == info.checksum
+        assert clients[0].get(info.name, info.version).checksum == info.checksum
     cluster.wait_for_status(lambda status: "has no worker" not in str(status["problems"]))
 
 

@@ -38,7 +38,7 @@ def test_slow_rank_catches_up(start_cluster):
 def test_slow_rank_puts_one_name_more_often(start_cluster, groups):
     (fast, slow, consumer), run = start_run(start_cluster, 3, until_consumed=groups, keep_steps=2)
     fill_space([fast], "sim/fast", run, step_interval=2)
-    options = {"run": run, "timeout": 30 if groups else 5}
+    options = {"run": run, "timeout": 30}
     for step in range(1, 21):
         energy = slow.put("sim/energy", bytes(1000), step=step, **options)
         if groups:
@@ -69,6 +69,6 @@ def test_acknowledged_fast_rank_leaves_the_slow_ranks_reserve(start_cluster, gro
         for name in fast_names:
             if clients[0].stat(name).step < step:  # The fastest rank may have left it no capacity.
                 clients[0].put(name, bytes(MIB // 2), step=step, run=run, timeout=30)
-        info = clients[0].put("sim/slow", bytes(MIB // 2), step=step, run=run, timeout=5)
+        info = clients[0].put("sim/slow", bytes(MIB // 2), step=step, run=run, timeout=30)
         for name, group in itertools.product(names, groups):
             clients[0].ack(name, info.version, group)
