@@ -34,6 +34,14 @@ class LeaderContext {
   Duration GetRetryDelay() const { return GetFailureTimeout() / 40; }
   Duration GetLogTime() const { return loop().GetTime() - log_time_origin_; }
 
+  // Outside SpacePhase::kRunning, absent holders are expected back, so no replica is created or
+  // moved and no version is declared lost. After a crash of all nodes, the shard's map has the old
+  // phase until the new leader has committed its first update.
+  bool AllowsRepair() const {
+    return state_.map().phase == SpacePhase::kRunning &&
+           view_.map().phase_epoch <= state_.map().phase_epoch;
+  }
+
   // True while holders may still be starting, or reading their disks, after a cold start.
   bool IsColdStart() const {
     constexpr int kColdStartFailureTimeouts = 30;

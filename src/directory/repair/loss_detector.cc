@@ -114,7 +114,7 @@ Task<std::set<ObjectId>> LossDetector::FindRecoverableObjects(
 }
 
 Task<std::vector<ObjectId>> LossDetector::ProbeHolder(NodeId node, std::vector<ObjectId> objects) {
-  if (!AllowsRepair(context_.state().map())) co_return objects;
+  if (!context_.AllowsRepair()) co_return objects;
   EventLoop& loop = context_.loop();
   const Duration timeout = context_.GetFailureTimeout() / 4;
   if (loop.HasPassed(next_probe_times_[node])) {

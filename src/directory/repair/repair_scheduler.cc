@@ -195,7 +195,7 @@ void RepairScheduler::AssignSource(VersionId id) {
       best_node = replica.node;
     }
   }
-  if (!best_node || !AllowsRepair(state_.map())) {
+  if (!best_node || !context_.AllowsRepair()) {
     DeferVersion(id);
     return;
   }
@@ -218,7 +218,7 @@ bool RepairScheduler::StartNextTransfer(NodeId source_node) {
   if (!ReassessRepair(id)) return true;
 
   const VersionRow& row = state_.catalog().GetVersion(id);
-  if (!HasUsableReplica(id, source_node) || !AllowsRepair(state_.map())) {
+  if (!HasUsableReplica(id, source_node) || !context_.AllowsRepair()) {
     AssignSource(id);
   } else if (const std::optional<NodeId> target = ChooseTarget(id)) {
     const Transfer transfer{id, source_node, *target, row.size, context_.loop().GetTime()};

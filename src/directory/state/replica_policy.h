@@ -57,10 +57,6 @@ struct ReplicaPermissions {
 ReplicaState ClassifyReplica(const Replica& replica, const ClusterMap& map);
 ReplicaPermissions GetPermissions(const Replica& replica, const ClusterMap& map);
 
-// Outside SpacePhase::kRunning, absent holders are expected back, so no replica is created or moved
-// and no version is declared lost.
-inline bool AllowsRepair(const ClusterMap& map) { return map.phase == SpacePhase::kRunning; }
-
 enum class Health : uint8_t {
   kProtected,
   kDraining,        // Protected only if the draining replicas count.

@@ -222,6 +222,24 @@ TEST_F(RepairTest, VersionIsNotLostWhileADeadHolderAnswersThatItHasACopy) {
   EXPECT_EQ(CountUnderProtected(), 0);
 }
 
+// The new replicas would be in RAM, and would make the holder's unverified copy on disk surplus.
+TEST_F(RepairTest, NoRepairStartsWhileTheShardHasNotAppliedAColdStart) {
+  PutVersion("s/a", {5, 6});
+  for (const auto& [node, process] : processes_) process->holder.is_full = true;
+  KillNode(5);
+  loop_.RunFor(milliseconds(200));
+  // Without the other voters, the leader commits no map update.
+  for (const uint64_t node : {1, 2, 3}) {
+    if (NodeId{node} == processes_.at(kNodeCount)->view.FindLeader(GroupId{})) continue;
+    network_.RemoveNode(NodeId{node}, SimulatedNetwork::FailureMode::kSilent);
+    processes_.erase(node);
+  }
+  SetPhase(SpacePhase::kRestarting);
+  for (const auto& [node, process] : processes_) process->holder.is_full = false;
+  loop_.RunFor(seconds(5));
+  EXPECT_THAT(ListRepairedVersions(), IsEmpty());
+}
+
 TEST_F(RepairTest, NoVersionIsLostUntilAColdStartHasEnded) {
   PutVersion("s/absent", {5, 6});
   PutVersion("s/rejoined", {6, 7});

@@ -100,7 +100,7 @@ Task<Duration> Regenerator::AttemptRegeneration(Backlog& backlog, ObjectId objec
                                                 bool is_awaited) {
   const ShardState& state = context_.state();
   const auto can_attempt = [&] {
-    return context_.view().IsReady() && AllowsRepair(state.map()) &&
+    return context_.view().IsReady() && context_.AllowsRepair() &&
            backlog.outputs.contains(object) && NeedsRegeneration(object);
   };
   while (can_attempt()) {
