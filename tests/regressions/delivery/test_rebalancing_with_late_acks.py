@@ -31,6 +31,13 @@ def test_names_move_only_once_they_are_acknowledged(start_cluster, habit, has_ro
         if event:
             event.ack()
 
+    def poll_once(member_index, handle):
+        event = members[member_index].poll(0.01)
+        if event and event.kind != "rollback":
+            receivers[event.name, event.version].append(member_index)
+            handle(event)
+        return event is not None
+
     def run_step(handle):
         """Return the members that have received the step's versions."""
         version = next(versions)
@@ -39,12 +46,11 @@ def test_names_move_only_once_they_are_acknowledged(start_cluster, habit, has_ro
         if has_rollbacks:
             client.retire_after_step("data/*", 0)
 
+        # The members take turns. One that was always served first would be faster than the others,
+        # and would rightly get their names.
         def has_delivered_step():
-            for index, member in enumerate(members):
-                while event := member.poll(0.01):
-                    if event.kind != "rollback":
-                        receivers[event.name, event.version].append(index)
-                        handle(event)
+            while sum(poll_once(index, handle) for index in range(len(members))):
+                pass
             return len(receivers) == version * NAME_COUNT
 
         cluster.wait_until(has_delivered_step, description=f"the delivery of step {version}")
@@ -56,6 +62,6 @@ def test_names_move_only_once_they_are_acknowledged(start_cluster, habit, has_ro
     assert set(map(tuple, receivers.values())) == {(0,)}
 
     client.ack_many(held_events.values())
-    cluster.wait_until(lambda: len(run_step(lambda event: event.ack())) == len(members), timeout=18)
+    cluster.wait_until(lambda: len(run_step(lambda event: event.ack())) == len(members))
     cluster.wait_until(lambda: not list_kept_name_problems(cluster))
     assert all(len(indices) == 1 for indices in receivers.values())
