@@ -222,9 +222,21 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
   }
 
   ChangeTask HandleSetNodeState(SetNodeStateRequest request) {
-    return CommitChange([this, request](ClusterMap& map) {
+    const MapWriter::Change change = [this, request](ClusterMap& map) {
       return SetNodeState(map, request, view_.snapshot().suspects);
-    });
+    };
+    // Suspects can make the controller refuse a drain, and most suspicions are refuted soon.
+    const TimePoint deadline = rpc_.loop().MakeDeadline(view_.settings().failure_timeout / 2);
+    while (true) {
+      const bool has_suspects = !view_.snapshot().suspects.empty();
+      auto commit = CommitChange(change);
+      const Result<MapChangeReply> reply = co_await commit;
+      if (reply.code() != ErrorCode::kInvalidArgument || rpc_.loop().HasPassed(deadline) ||
+          (!has_suspects && view_.snapshot().suspects.empty())) {
+        co_return reply;
+      }
+      co_await Sleep(rpc_.loop(), view_.settings().GetSuspicionTimeout() / 4);
+    }
   }
 
   ChangeTask HandleReportVoterFault(ReportVoterFaultRequest request) {

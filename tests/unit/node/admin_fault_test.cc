@@ -39,6 +39,11 @@ void StartWriters(SimulatedSpace& space) {
   }
 }
 
+Task<> ResumeNodeAfter(SimulatedSpace& space, NodeId node, Duration delay) {
+  co_await Sleep(space.loop(), delay);
+  space.network().ResumeNode(node);
+}
+
 class AdminFaultTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -115,6 +120,21 @@ TEST_F(AdminFaultTest, OnlyTheControllerDeniesThatANodeExists) {
   EXPECT_EQ(Call(hosts_[0], drain).code(), ErrorCode::kNotFound);
   space_.network().IsolateNode(hosts_[0].id);
   EXPECT_EQ(Call(hosts_[0], drain).code(), ErrorCode::kUnavailable);
+}
+
+TEST_F(AdminFaultTest, DrainOutlastsAFalseSuspicion) {
+  // n3 is the only other node in the rack of n0.
+  space_.network().PauseNode(hosts_[3].id);
+  loop_.RunFor(1500ms);
+  TaskGroup tasks;
+  tasks.Spawn(ResumeNodeAfter(space_, hosts_[3].id, 500ms));
+  EXPECT_EQ(Call(hosts_[2], session::DrainRequest{"n0", 20s}).status().message(), "");
+}
+
+TEST_F(AdminFaultTest, DrainIsRefusedWhileASuspectStaysSilent) {
+  space_.network().PauseNode(hosts_[3].id);
+  loop_.RunFor(1500ms);
+  EXPECT_EQ(Call(hosts_[2], session::DrainRequest{"n0", 20s}).code(), ErrorCode::kInvalidArgument);
 }
 
 // n0 and n3 are the nodes of one of the three racks.
