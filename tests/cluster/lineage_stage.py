@@ -66,9 +66,13 @@ class LineageStage:
         return producer
 
     def put_dependents(self, producer, count, size=1000, suffix="0"):
-        puts = [self.start_put(producer, suffix, step, size) for step in range(1, count + 1)]
-        infos = [put.result() for put in puts]
-        # A put takes replicas if a shard answers late.
+        # If a shard answers late, all running puts take replicas, so only a few run at a time.
+        batch_size = max(1, count // 32)
+        infos = []
+        for first_step in range(1, count + 1, batch_size):
+            steps = range(first_step, min(first_step + batch_size, count + 1))
+            puts = [self.start_put(producer, suffix, step, size) for step in steps]
+            infos += [put.result() for put in puts]
         assert sum(info.protection == "lineage" for info in infos) > count // 2
         return infos
 
