@@ -24,6 +24,10 @@ BUILD_DIRECTORY = SOURCE_DIRECTORY / "build" / PRESET
 EXECUTABLE = BUILD_DIRECTORY / "bin" / "rostrum"
 TEST_DIRECTORY = os.environ.get("ROSTRUM_TEST_DIRECTORY", "/var/tmp")
 
+# For a test that counts bytes and injects no fault. A node repeats a request on another once the
+# first has been silent for a 40th of the failure timeout, which a busy machine can cause.
+UNHEDGED_FAILURE_TIMEOUT = "120s"
+
 _CRASH_REPORT = re.compile(
     r"\w+Sanitizer:|runtime error:|invariant violated|terminate called|has the state checksum"
 )
@@ -217,6 +221,15 @@ class Node:
         status = self.cluster.get_status(check=False) or {"nodes": []}
         return next((entry for entry in status["nodes"] if entry["name"] == self.name), None)
 
+    def get_usage(self):
+        """Like get_status, but wait until the entry has the node's counters."""
+
+        def get_answered_entry():
+            entry = self.get_status()
+            return entry if entry and entry["ram_capacity_bytes"] > 0 else None
+
+        return self.cluster.wait_until(get_answered_entry, description=f"the usage of {self.name}")
+
     def wait_for_port(self):
         """Return the TCP port of the running process, from its contact file."""
         path = self.options["space"] / "contacts" / self.name
@@ -307,6 +320,13 @@ class Cluster:
         """Return `rostrum status --json`. With check=False, return None if it fails."""
         result = self.run_cli("status", "--json", *format_options(node=node), check=check)
         return json.loads(result.stdout) if result.returncode == 0 else None
+
+    def get_usage(self):
+        """Return a status with every node's counters. Those of a suspect node would be 0."""
+        return self.wait_for_status(
+            lambda status: all(node["ram_capacity_bytes"] > 0 for node in status["nodes"]),
+            description="the usage of every node",
+        )
 
     def wait_until(self, condition, timeout=60, description="the condition"):
         """Like wait_until, but fail as soon as a node crashes."""

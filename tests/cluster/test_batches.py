@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 import rostrum
+from harness import UNHEDGED_FAILURE_TIMEOUT
 from payloads import KIB, MIB, make_payload, sum_node_field
 
 
@@ -125,13 +126,13 @@ def test_large_attributes_exceed_no_message_limit(shared_cluster, stream):
 
 
 def test_later_epoch_moves_no_payload(start_cluster):
-    cluster = start_cluster(4)
+    cluster = start_cluster(4, failure_timeout=UNHEDGED_FAILURE_TIMEOUT)
     payloads = put_samples(cluster.connect("n0"), "sample", [4 * KIB] * 2000 + [200 * KIB] * 20)
     client = cluster.connect("n3")
-    sent_bytes = [sum_node_field(cluster.get_status(), "sent_bytes")]
+    sent_bytes = [sum_node_field(cluster.get_usage(), "sent_bytes")]
     for _ in range(2):
         check_samples(client, payloads)
-        sent_bytes.append(sum_node_field(cluster.get_status(), "sent_bytes"))
+        sent_bytes.append(sum_node_field(cluster.get_usage(), "sent_bytes"))
     assert sent_bytes[0] < sent_bytes[1] == sent_bytes[2]
 
 

@@ -191,7 +191,7 @@ def test_versions_that_retire_during_a_checkpoint_are_not_skipped(
     node = next(node for node in cluster.nodes if node is not leader)
     client = node.connect()
     payloads = put_small_objects(client, "old")
-    used_bytes = count_used_bytes(cluster.get_status())
+    used_bytes = count_used_bytes(cluster.get_usage())
     with start_paused_checkpoint(cluster, directory, f"--node={node.name}") as process:
         client.delete_stream("old")
         new_payloads = put_small_objects(client, "new", 10)

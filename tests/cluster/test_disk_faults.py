@@ -62,12 +62,12 @@ def test_failing_spill_writes_degrade_one_node_until_they_succeed(start_cluster)
     (spill_directory,) = node.data_directory.rglob("spill")
     spill_directory.rmdir()
     infos = put_backlog(client, MIB)
-    assert "No such file or directory" in node.get_status()["disk_error"]
+    assert "No such file or directory" in node.get_usage()["disk_error"]
 
     spill_directory.mkdir()
-    cluster.wait_until(lambda: not node.get_status()["disk_error"])
+    cluster.wait_until(lambda: not node.get_usage()["disk_error"])
     infos += put_backlog(client, MIB)
-    assert node.get_status()["disk_used_bytes"] > 0
+    assert node.get_usage()["disk_used_bytes"] > 0
     for info in infos:
         check_payload(client, info)
 
@@ -88,7 +88,7 @@ def test_filesystem_filled_from_outside_gives_backpressure_until_it_has_space(
     infos += put_until_backpressure(client, "snapshot/1", MIB)[0]
     for info in infos:
         check_payload(client, info)
-    assert all(node["disk_error"] for node in cluster.get_status()["nodes"])
+    assert all(node["disk_error"] for node in cluster.get_usage()["nodes"])
     assert all(len(node.read_log()) < 64 * KIB for node in cluster.nodes)
 
     for filler in fillers:

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from harness import run_cli
+from harness import UNHEDGED_FAILURE_TIMEOUT, run_cli
 
 OBJECT_SIZE = 16_000_000
 # One transfer takes 4 s, so a fault occurs in the middle of it.
@@ -25,7 +25,7 @@ def read_concurrently(clients, data, during_transfer=lambda: None):
 
 
 def get_counters(cluster, key):
-    return {node["name"]: node[key] for node in cluster.get_status()["nodes"]}
+    return {node["name"]: node[key] for node in cluster.get_usage()["nodes"]}
 
 
 def read_link_received_bytes(node):
@@ -58,7 +58,7 @@ def publish_model(create_cluster, shape_network):
 
 
 def test_readers_on_one_node_share_one_transfer(start_cluster):
-    cluster = start_cluster(3)
+    cluster = start_cluster(3, failure_timeout=UNHEDGED_FAILURE_TIMEOUT)
     data = os.urandom(OBJECT_SIZE)
     holders = cluster.get_holders(cluster.connect("n0").put("model", data))
     (reader,) = set(cluster.nodes) - set(holders)

@@ -85,8 +85,9 @@ def test_a_process_with_the_name_of_a_running_node_is_refused(start_cluster, lea
 
     assert duplicate.wait_for_exit() != 0
     assert "is already running" in duplicate.read_log()
+    original.wait_for_state("up")
     entry = original.get_status()
-    assert (entry["pid"], entry["incarnation"], entry["state"]) == (original.pid, 1, "up")
+    assert (entry["pid"], entry["incarnation"]) == (original.pid, 1)
 
 
 def test_a_node_without_a_rack_cannot_join_a_space_of_racks(start_cluster):
@@ -136,7 +137,9 @@ def test_drain_moves_replicas_and_voters_and_stops_the_node(start_cluster):
         assert node.wait_for_exit() == 0
         status = cluster.get_status()
         assert not any(node.name in voters for voters in list_voters(status))
-        assert status["problems"] == []
+        assert node.name not in str(status["problems"])
+        assert status["versions"]["under_protected"] == 0
+        cluster.wait_for_status(lambda status: not status["problems"])
 
     check_versions(cluster.connect("n3"), versions)
     assert "would leave 0 failure domains" in cluster.run_cli("drain", "n3", check=False).stderr

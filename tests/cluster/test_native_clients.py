@@ -127,10 +127,10 @@ def test_extreme_size_is_read_back_from_disk(start_cluster, size_test_program, s
     cluster = start_cluster(1, tolerated_failures=0, disk="6GiB")
     (node,) = cluster.nodes
     run_program(size_test_program, "put", size, env=make_environment(cluster.space))
-    if node.get_status()["ram_used_bytes"] > 0:
+    if node.get_usage()["ram_used_bytes"] > 0:
         node.terminate()
         node.start()
-    status = node.get_status()
+    status = node.get_usage()
     assert status["ram_used_bytes"] == 0
     assert status["disk_used_bytes"] > size
     run_program(size_test_program, "get", size, env=make_environment(cluster.space))

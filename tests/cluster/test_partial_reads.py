@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import rostrum
+from harness import UNHEDGED_FAILURE_TIMEOUT
 from selections import (
     DTYPES,
     assert_same_bytes,
@@ -19,7 +20,7 @@ from selections import (
 
 
 def count_sent_bytes(cluster):
-    return sum(node["sent_bytes"] for node in cluster.get_status()["nodes"])
+    return sum(node["sent_bytes"] for node in cluster.get_usage()["nodes"])
 
 
 @pytest.mark.parametrize("size", [1000, 20_000_001])
@@ -128,7 +129,7 @@ def test_invalid_selections(shared_cluster, options, message):
 @pytest.mark.parametrize("ram", ["256MiB", "16MiB"], ids=["ram", "disk"])
 @pytest.mark.parametrize("shared_memory", [True, False])
 def test_only_the_selected_bytes_move(start_cluster, ram, shared_memory):
-    cluster = start_cluster(5, ram=ram)
+    cluster = start_cluster(5, ram=ram, failure_timeout=UNHEDGED_FAILURE_TIMEOUT)
     field = np.random.rand(150, 160, 170)
     holders = cluster.get_holders(cluster.connect("n0").put("field", field))
     clients = [
@@ -144,7 +145,7 @@ def test_only_the_selected_bytes_move(start_cluster, ram, shared_memory):
 
 
 def test_range_of_a_popular_or_small_object_moves_alone(start_cluster):
-    cluster = start_cluster(6, ram="128MB")
+    cluster = start_cluster(6, ram="128MB", failure_timeout=UNHEDGED_FAILURE_TIMEOUT)
     clients = [node.connect() for node in cluster.nodes]
     for size in [60_000, 30_000_000]:
         data = os.urandom(size)

@@ -42,7 +42,7 @@ def test_clients_beyond_the_descriptor_limit_are_refused(create_cluster):
     infos = [put_payload(client, f"data/{step}", step, MIB) for step in range(40)]
     for info in infos:
         check_payload(client, info)
-    assert cluster.nodes[0].get_status()["disk_used_bytes"] > 0
+    assert cluster.nodes[0].get_usage()["disk_used_bytes"] > 0
     for idle_client in idle_clients:
         idle_client.close()
     check_payload(cluster.connect("n0"), infos[0])

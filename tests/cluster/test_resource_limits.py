@@ -38,7 +38,7 @@ def test_objects_larger_than_dev_shm_stay_in_ram(create_cluster, make_tmpfs_pref
     run_program(*prefix, EXECUTABLE, "put", "large", input_path, *options)
     run_program(*prefix, EXECUTABLE, "get", "large", "-o", output_path, *options)
     run_program("cmp", input_path, output_path)
-    assert cluster.nodes[0].get_status()["ram_used_bytes"] >= 100 * MIB
+    assert cluster.nodes[0].get_usage()["ram_used_bytes"] >= 100 * MIB
 
 
 def pin_memory_and_crash(space):
@@ -65,7 +65,7 @@ def test_killed_clients_leave_no_pins_or_descriptors(start_cluster):
     descriptor_count, heap_bytes = count_descriptors(node), get_heap_bytes(node)
     kill_clients(20 * SOAK_FACTOR)
     client.retire("pinned", 1)
-    cluster.wait_until(lambda: node.get_status()["ram_used_bytes"] == 0)
+    cluster.wait_until(lambda: node.get_usage()["ram_used_bytes"] == 0)
     # Connections between the nodes are opened on first use.
     assert count_descriptors(node) <= descriptor_count + 10
     assert get_heap_bytes(node) <= heap_bytes + 2 * MIB
@@ -91,7 +91,7 @@ def test_put_get_and_retire_cycles_level_off(start_cluster):
     heap_sizes = [get_heap_bytes(node) for node in cluster.nodes]
     run_concurrent_cycles(15_000 * SOAK_FACTOR)
     for node, heap_bytes in zip(cluster.nodes, heap_sizes, strict=True):
-        cluster.wait_until(lambda node=node: node.get_status()["ram_used_bytes"] == 0)
+        cluster.wait_until(lambda node=node: node.get_usage()["ram_used_bytes"] == 0)
         # The consensus logs grow between their snapshots.
         assert get_heap_bytes(node) <= heap_bytes + 48 * MIB
         assert sum(path.stat().st_size for path in node.data_directory.rglob("*")) < 256 * MIB

@@ -6,7 +6,7 @@ import random
 import numpy as np
 import pytest
 
-from harness import EXECUTABLE, run_program
+from harness import EXECUTABLE, UNHEDGED_FAILURE_TIMEOUT, run_program
 from payloads import (
     KIB,
     MIB,
@@ -26,7 +26,7 @@ def test_prompt_consumer_causes_no_disk_write(start_cluster):
         info = put_payload(producer, "snapshot/0", step, 2 * MIB)
         check_payload(consumer, info)
         consumer.ack(info.name, info.version, group="analysis")
-    assert sum_node_field(cluster.get_status(), "disk_written_bytes") == 0
+    assert sum_node_field(cluster.get_usage(), "disk_written_bytes") == 0
 
 
 def test_stalled_subscriber_does_not_grow_the_producers_node(start_cluster):
@@ -70,7 +70,7 @@ def test_replicas_overflow_from_a_node_that_cannot_spill(create_cluster, fault_l
     infos = [put_payload(client, "snapshot/0", step, MIB) for step in range(24)]
     assert all(cluster.nodes[0] in cluster.get_holders(info) for info in infos)
 
-    cluster.wait_until(lambda: cluster.nodes[0].get_status()["ram_used_bytes"] < 23 * MIB)
+    cluster.wait_until(lambda: cluster.nodes[0].get_usage()["ram_used_bytes"] < 23 * MIB)
     for info in infos:
         assert len(set(cluster.get_holders(client.stat(info.name, info.version)))) == 2
     cluster.nodes[1].kill()
@@ -80,17 +80,17 @@ def test_replicas_overflow_from_a_node_that_cannot_spill(create_cluster, fault_l
 
 @pytest.mark.parametrize("size", [40 * KIB, MIB])
 def test_sequential_gets_read_ahead_without_fetching_a_version_twice(start_cluster, size):
-    cluster = start_cluster(3)
+    cluster = start_cluster(3, failure_timeout=UNHEDGED_FAILURE_TIMEOUT)
     producer = cluster.connect("n0")
     infos = [put_payload(producer, "reduced/0", step, size) for step in range(40)]
     node = cluster.add_node()
     consumer = node.connect()
     for info in infos[:4]:
         check_payload(consumer, info)
-    cluster.wait_until(lambda: node.get_status()["received_bytes"] >= 8 * size)
+    cluster.wait_until(lambda: node.get_usage()["received_bytes"] >= 8 * size)
     for info in infos[4:]:
         check_payload(consumer, info)
-    assert node.get_status()["received_bytes"] == len(infos) * size
+    assert node.get_usage()["received_bytes"] == len(infos) * size
 
 
 def test_holders_load_the_versions_that_do_not_fit_on_the_consumers_node(start_cluster):
@@ -102,7 +102,7 @@ def test_holders_load_the_versions_that_do_not_fit_on_the_consumers_node(start_c
     for info in infos[:40]:
         check_payload(consumer, info)
     cluster.wait_for_status(lambda status: sum_node_field(status, "disk_read_bytes") > 46 * MIB)
-    assert node.get_status()["received_bytes"] <= 44 * MIB
+    assert node.get_usage()["received_bytes"] <= 44 * MIB
 
     cluster.nodes[1].freeze()
     for info in infos[40:]:
@@ -117,7 +117,7 @@ def test_holders_load_the_backlog_of_a_subscription(start_cluster):
     with node.connect().subscribe(["reduced/0"]) as subscription:
         checksums = [subscription.poll(60).object.checksum for _ in infos[:40]]
         cluster.wait_for_status(lambda status: sum_node_field(status, "disk_read_bytes") > 46 * MIB)
-        assert node.get_status()["received_bytes"] <= 44 * MIB
+        assert node.get_usage()["received_bytes"] <= 44 * MIB
 
         cluster.nodes[1].freeze()
         checksums += [subscription.poll(60).object.checksum for _ in infos[40:]]

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 import rostrum
+from harness import UNHEDGED_FAILURE_TIMEOUT
 from payloads import sum_node_field
 from rostrum import Block
 from selections import (
@@ -286,16 +287,25 @@ def test_step_of_many_names_with_long_records(shared_cluster, stream):
 
 
 @pytest.mark.parametrize("ram", ["256MiB", "16MiB"], ids=["ram", "disk"])
-def test_boxes_move_alone_and_survive_a_holder(start_cluster, ram):
-    cluster = start_cluster(5, ram=ram)
+def test_boxes_move_alone(start_cluster, ram):
+    cluster = start_cluster(5, ram=ram, failure_timeout=UNHEDGED_FAILURE_TIMEOUT)
     field = np.random.rand(240, 160, 160)
     put_slabs(cluster.connect("n0"), "field", field, 2)
     step = cluster.connect("n4").get_step("field", name_count=2)
     for selection in [np.s_[7], np.s_[:, 7], np.s_[:, :, 7], np.s_[100:140, 60:92, 60:92]]:
-        sent_bytes = sum_node_field(cluster.get_status(), "sent_bytes")
+        sent_bytes = sum_node_field(cluster.get_usage(), "sent_bytes")
         assert_same_bytes(step.read("c", selection), field[selection])
-        sent_bytes = sum_node_field(cluster.get_status(), "sent_bytes") - sent_bytes
+        sent_bytes = sum_node_field(cluster.get_usage(), "sent_bytes") - sent_bytes
         assert sent_bytes <= 1.25 * field[selection].nbytes + 2 * 4096
+
+
+@pytest.mark.parametrize("ram", ["256MiB", "16MiB"], ids=["ram", "disk"])
+def test_boxes_survive_a_holder(start_cluster, ram):
+    cluster = start_cluster(5, ram=ram)
+    field = np.random.rand(240, 160, 160)
+    put_slabs(cluster.connect("n0"), "field", field, 2)
+    step = cluster.connect("n4").get_step("field", name_count=2)
+    assert_same_bytes(step.read("c", np.s_[:, 7]), field[:, 7])
     cluster.nodes[0].freeze()
     assert_same_bytes(step.read("c"), field)
     assert_same_bytes(cluster.connect("n3").get_step("field", name_count=2).read("c"), field)

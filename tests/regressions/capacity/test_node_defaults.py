@@ -19,7 +19,7 @@ def test_default_ram_follows_memory_high(create_cluster):
     cluster = create_cluster(3, ram=None)
     for node in cluster.nodes:
         node.command_prefix = ["unshare", "--mount", "sh", "-ec", script, "sh"]
-    for node in cluster.start().get_status()["nodes"]:
+    for node in cluster.start().get_usage()["nodes"]:
         assert node["ram_capacity_bytes"] == pytest.approx(50_000_000, rel=0.05)
 
 

@@ -80,7 +80,7 @@ def test_paused_reader_does_not_keep_a_retired_copy(create_cluster, shape_networ
 
     def sum_field(field):
         with network.enter_host(cluster.nodes[0]):
-            return sum_node_field(cluster.get_status(), field)
+            return sum_node_field(cluster.get_usage(), field)
 
     initial_sent_bytes = sum_field("sent_bytes")
     script = "import rostrum; rostrum.connect(shared_memory=False).get('model')"
