@@ -59,10 +59,13 @@ class LineageStage:
         producer.retire(info.name, info.version)
         return info.protection == "lineage"
 
+    def wait_for_lineage(self, producer):
+        self.cluster.wait_until(lambda: self.put_probe(producer), description="a put with lineage")
+
     def connect_producer(self, node):
         """Return a client whose puts rely on lineage."""
         producer = self.cluster.connect(node)
-        self.cluster.wait_until(lambda: self.put_probe(producer), description="a put with lineage")
+        self.wait_for_lineage(producer)
         return producer
 
     def put_dependents(self, producer, count, size=1000, suffix="0"):
@@ -73,6 +76,8 @@ class LineageStage:
             steps = range(first_step, min(first_step + batch_size, count + 1))
             puts = [self.start_put(producer, suffix, step, size) for step in steps]
             infos += [put.result() for put in puts]
+            if infos[-1].protection != "lineage":
+                self.wait_for_lineage(producer)
         assert sum(info.protection == "lineage" for info in infos) > count // 2
         return infos
 

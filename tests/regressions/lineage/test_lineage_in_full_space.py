@@ -10,6 +10,7 @@ import pytest
 
 import rostrum
 from backpressure import put_unless_full
+from payloads import sum_node_field
 
 MIB = 1 << 20
 
@@ -208,9 +209,11 @@ def test_pinned_inputs_are_reported_and_freed_as_outputs_retire(start_cluster):
     for info in infos[:-15]:
         client.retire(info.name, info.version)
     cluster.wait_for_status(is_replicated, timeout=60)
-    # The inputs' 90 MiB are free. An output's first holder may still count its missing replica.
-    cluster.wait_for_status(
-        lambda status: round(sum(node["replica_bytes"] for node in status["nodes"]) / MIB) <= 45
+    # The inputs' 90 MiB are free. Both holders of an output may still count a missing replica, if
+    # two leaders have each moved its first one.
+    cluster.wait_for_status(lambda status: "lineage pins" not in str(status["problems"]))
+    cluster.wait_until(
+        lambda: round(sum_node_field(cluster.get_usage(), "replica_bytes") / MIB) <= 4 * 15
     )
     for info in infos[-15:-6]:
         client.retire(info.name, info.version)
