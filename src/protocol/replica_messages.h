@@ -32,6 +32,7 @@ struct StoreReplicaReply {
   std::optional<ReplicaClaim> claim;  // Set once the copy is complete and as durable as requested.
   uint64_t checksum = 0;              // Of the complete copy.
   LoadReport load;
+  bool is_busy = false;  // The node has declined; see `avoids_busy_link`. The rest is unset.
 };
 
 // Reserves capacity for an uncommitted object and fills it. The reply comes on completion, or after
@@ -55,6 +56,8 @@ struct StoreReplicaRequest {
   AdmissionClass admission;
   std::optional<uint32_t>
       chunk_limit;  // If set, the node fetches only the chunks below this index.
+  // The node declines if deliveries to its own subscribers use its link.
+  bool avoids_busy_link = false;
 };
 
 // Divides a version's replicas, so that a flush of all nodes writes one of each version first.

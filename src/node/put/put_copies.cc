@@ -19,6 +19,10 @@ namespace {
 // large, full space.
 constexpr size_t kMaxFailedNodeCount = 2 * kPeerSetSize;
 
+// A standby replica of at least this size avoids this many busy links, at a round trip each.
+constexpr uint64_t kMinBusyLinkBytes = kMiB;
+constexpr uint32_t kMaxBusyNodeCount = 3;
+
 // A client gives its commit up to this long after its own timeout, and does not retry then.
 constexpr Duration kMinRetryTime = std::chrono::seconds(1);
 
@@ -43,7 +47,6 @@ PutCopies::~PutCopies() {
 }
 
 Task<> PutCopies::Start(bool may_forward) {
-  services_.rates.RecordPut(object_.size);
   if (!services_.use_idle_peer_placement) {
     consumer_nodes_ = services_.hints.GetConsumers(object_);
     state_.consumer_query_time = services_.loop.MakeDeadline(consumer_query_delay_);
@@ -316,6 +319,10 @@ void PutCopies::RecordFailure(const PutTarget& target) {
     return services_.hints.SuspendInlineDeliveries(object_.name);
   }
   services_.placer.RecordFailure(target.node());
+  if (target.is_busy()) {
+    ++busy_node_count_;
+    return;
+  }
   last_failure_ = target.failure();
   if (target.node() == progress_.entry_node) entry_failure_ = target.failure();
   if (target.failure().code() == ErrorCode::kBackpressure) {
@@ -398,6 +405,8 @@ void PutCopies::AddTarget(NodeId node, bool is_for_consumer, PutTarget::Role rol
                               .sources = ListSources(),
                               .is_for_consumer = is_for_consumer,
                               .admission = admission_};
+  request.avoids_busy_link =
+      !is_for_consumer && object_.size >= kMinBusyLinkBytes && busy_node_count_ < kMaxBusyNodeCount;
   targets_.emplace_back(services_, progress_, node, std::move(request), role);
 }
 

@@ -99,34 +99,30 @@ class PutPlanner {
            ToSeconds(time_left) < tunables_.min_speedup * GetRemainingSeconds(target);
   }
 
-  // True if a full link at either end explains the wait of `target`. A hedge would add to the
-  // sender's queue, and would not shorten that of a consumer's node.
-  // The arguments are the rates that each end's link should reach.
-  bool IsQueued(const TargetState& target, double receiver_rate, double sender_rate) const {
+  // True if a link of `target` that carries `max_rate` of `link_rate` is full, and explains its
+  // wait. A hedge would add to the sender's queue, and would not shorten that of a consumer's node.
+  bool IsQueued(const TargetState& target, double max_rate, double link_rate) const {
     const TransferEstimate& estimate = target.estimate;
-    const auto explains_wait = [&](double max_rate, double link_rate) {
-      const double queue_seconds =
-          static_cast<double>(estimate.max_queue_length * state_.size) / link_rate;
-      return max_rate >= tunables_.full_link_share * link_rate &&
-             ToSeconds(estimate.elapsed_time - tunables_.min_queue_time) <
-                 tunables_.max_queue_factor * queue_seconds;
-    };
-    return !MayMissDeadline(target) && (explains_wait(estimate.max_receiver_rate, receiver_rate) ||
-                                        explains_wait(estimate.max_sender_rate, sender_rate));
+    const double queue_seconds =
+        static_cast<double>(estimate.max_queue_length * state_.size) / link_rate;
+    return !MayMissDeadline(target) && max_rate >= tunables_.full_link_share * link_rate &&
+           ToSeconds(estimate.elapsed_time - tunables_.min_queue_time) <
+               tunables_.max_queue_factor * queue_seconds;
   }
 
   bool IsLate(const TargetState& target) const {
     const auto size = static_cast<double>(state_.size);
     const double reference_rate = rates_.reference_rate;
+    const double link_rate =
+        std::max(target.estimate.max_receiver_rate, target.estimate.max_sender_rate);
     if (reference_rate > 0 && IsMuchSooner(size / reference_rate, target) &&
-        !IsQueued(target, reference_rate, reference_rate)) {
+        !IsQueued(target, link_rate, reference_rate)) {
       return true;
     }
     // The reference rate may come from this target alone, which then looks healthy.
-    const double link_rate =
-        std::max(target.estimate.max_receiver_rate, target.estimate.max_sender_rate);
+    const double pending_bytes = size * (target.estimate.sender_transfer_count + 1);
     const double max_seconds = ToSeconds(tunables_.max_unconfirmed_time);
-    return !rates_.IsConfirmed(now_) && size / link_rate > max_seconds &&
+    return !rates_.IsConfirmed(now_) && pending_bytes / link_rate > max_seconds &&
            IsMuchSooner(max_seconds, target);
   }
 
@@ -173,7 +169,9 @@ class PutPlanner {
 
     const double sender_rate = rate + slow_target.estimate.mean_rate;
     const double highest_rate = std::max(sender_rate, rates_.reference_rate);
-    const bool is_accepted = is_sooner && !IsQueued(slow_target, highest_rate, sender_rate);
+    // The trial has shared this node's link with the other puts, so only the receiver's is in doubt.
+    const bool is_accepted =
+        is_sooner && !IsQueued(slow_target, slow_target.estimate.max_receiver_rate, highest_rate);
     // If even a hedge is slow, this node's link is, and a higher reference rate is out of date. A
     // hedge on a busy node, or from another source, says nothing about that.
     std::optional<double> shown_rate;

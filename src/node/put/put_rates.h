@@ -36,8 +36,9 @@ struct PutRates {
     reference_rate = rate;
     confirmation_end_time = now + tunables.confirmation_lifetime;
   }
-  void RecordPut(uint64_t size) {
-    const double allowance = tunables.max_rejected_share * static_cast<double>(size);
+  // Call it as targets receive bytes, so that a put that waits regains a budget.
+  void PayForTrials(uint64_t byte_count) {
+    const double allowance = tunables.max_rejected_share * static_cast<double>(byte_count);
     unpaid_trial_bytes = SubtractSaturating(unpaid_trial_bytes, static_cast<uint64_t>(allowance));
   }
 };

@@ -121,6 +121,8 @@ Task<> PutTarget::PollUntilClaimed() {
 }
 
 Status PutTarget::RecordReply(const StoreReplicaReply& reply) {
+  is_busy_ = reply.is_busy;
+  if (is_busy_) return {ErrorCode::kUnavailable, "deliveries use the node's link"};
   services_.placer.RecordLoad(node(), reply.load);
   if (!request_.object.IsInline()) {
     if (!put_.entry_node) put_.entry_node = node();
@@ -159,6 +161,7 @@ void PutTarget::RecordProgress(const ReplicaProgress& progress) {
   const uint64_t new_bytes = SubtractSaturating(progress.received_bytes, state_.received_bytes);
   state_.received_bytes += new_bytes;
   if (is_hedge_) rates.hedged_bytes += new_bytes;
+  if (state_.mode == TargetMode::kRunning) rates.PayForTrials(new_bytes);
   if (state_.source == services_.view.local_node()) {
     rates.sent_bytes += new_bytes;
     put_.sent_bytes += new_bytes;

@@ -40,6 +40,7 @@ class PutTarget {
   DomainId domain() const { return state_.domain; }
   bool is_for_consumer() const { return request_.is_for_consumer; }
   bool has_reservation() const { return request_.is_renewal; }
+  bool is_busy() const { return is_busy_; }  // It has failed only for that reason.
   uint64_t received_bytes() const { return state_.received_bytes; }
   const std::optional<ReplicaClaim>& claim() const { return claim_; }
   uint64_t checksum() const { return checksum_; }  // Of the claimed copy.
@@ -85,6 +86,7 @@ class PutTarget {
   std::optional<ReplicaClaim> claim_;
   uint64_t checksum_ = 0;
   bool is_submitted_ = false;
+  bool is_busy_ = false;
   uint64_t link_bytes_ = 0;  // The last sum of the counters of the links at both ends.
   TimePoint progress_time_;  // When the copy, or a queue that it waits in, last advanced.
   Status failure_;

@@ -20,13 +20,13 @@ struct PutTunables {
   // transfer time for each transfer on it.
   Duration min_queue_time = std::chrono::seconds(1);
   double max_queue_factor = 4;
-  // If the object alone would take longer than this on its links, a trial confirms the reference
-  // rate.
+  // If the node's puts alone would take longer than this on a target's links, a trial confirms the
+  // reference rate.
   Duration max_unconfirmed_time = std::chrono::milliseconds(400);
   Duration confirmation_lifetime = std::chrono::seconds(60);
   // A trial transfers this share of the object, and at least one chunk.
   double trial_share = 1.0 / 64;
-  // Rejected trials may send this share of the bytes that the node puts.
+  // Rejected trials may send this share of the bytes that the node replicates.
   double max_rejected_share = 1.0 / 64;
 
   bool IsValid() const {

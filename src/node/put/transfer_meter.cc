@@ -57,6 +57,7 @@ TransferEstimate TransferMeter::GetEstimate(const PutTunables& tunables, TimePoi
   estimate.max_sender_rate =
       get_max_rate(window_start_, &Sample::sender_bytes, last_.sender_transfer_count);
   estimate.max_queue_length = max_queue_length_;
+  estimate.sender_transfer_count = last_.sender_transfer_count;
   estimate.is_receiver_shared = first_.receiver_transfer_count > 1;
   return estimate;
 }

@@ -20,6 +20,7 @@ struct TransferEstimate {
   double max_receiver_rate = kUnknownRate;  // Of all the transfers to the receiver.
   double max_sender_rate = kUnknownRate;    // Of the other puts of this node.
   uint32_t max_queue_length = 1;            // The most transfers that have shared either link.
+  uint32_t sender_transfer_count = 0;       // Of the other puts of this node.
   bool is_receiver_shared = false;
 };
 

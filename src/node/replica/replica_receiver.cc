@@ -1,5 +1,6 @@
 #include "node/replica/replica_receiver.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "base/errors.h"
@@ -10,6 +11,13 @@
 #include "store/copy_completion.h"
 
 namespace rostrum {
+namespace {
+
+// The next burst needs the link again, so it counts as busy for a multiple of its deliveries' time.
+constexpr int kBusyTimeFactor = 8;
+constexpr Duration kMaxBusyTime = std::chrono::seconds(10);
+
+}  // namespace
 
 // A copy that a remote coordinator has reserved.
 struct ReplicaReceiver::Lease {
@@ -106,6 +114,8 @@ Task<Result<StoreReplicaReply>> ReplicaReceiver::HandleStoreReplica(StoreReplica
     lease = entry->second;
   } else if (request.is_renewal) {
     co_return Status(ErrorCode::kNotFound, "the lease of the copy has ended");
+  } else if (request.avoids_busy_link && (HasDelivery() || !loop_.HasPassed(busy_end_time_))) {
+    co_return StoreReplicaReply{.is_busy = true};
   } else {
     Result<std::shared_ptr<Lease>> new_lease = co_await CreateLease(request);
     ROSTRUM_CO_RETURN_IF_ERROR(new_lease);
@@ -237,6 +247,10 @@ void ReplicaReceiver::SendProgress(const Lease& lease) {
                                                      view_.local_node(), GetProgress(lease)});
 }
 
+bool ReplicaReceiver::HasDelivery() const {
+  return std::ranges::any_of(fetching_leases_, &Lease::is_for_consumer);
+}
+
 // The interval is half of the PeerProber's shortest timeout, so that a full inbound link, which
 // delays the probes, causes no suspicion.
 Task<> ReplicaReceiver::ReportProgress() {
@@ -247,6 +261,12 @@ Task<> ReplicaReceiver::ReportProgress() {
         static_cast<int64_t>(DivideRoundingUp(fetching_leases_.size(), kMaxNoticesPerInterval));
     co_await Sleep(loop_, interval_count * interval);
     for (const Lease* lease : fetching_leases_) SendProgress(*lease);
+    if (HasDelivery()) {
+      const TimePoint now = loop_.GetTime();
+      busy_end_time_ =
+          std::min(std::max(busy_end_time_, now) + kBusyTimeFactor * interval_count * interval,
+                   now + kMaxBusyTime);
+    }
     if (!fetching_leases_.empty()) rpc_.Send(view_.local_node(), InboundTransferNotice{});
   }
 }

@@ -44,6 +44,7 @@ class ReplicaReceiver {
   Task<Status> FetchChunks(Lease& lease);
   ReplicaProgress GetProgress(const Lease& lease) const;
   void SendProgress(const Lease& lease);
+  bool HasDelivery() const;
   Task<> ReportProgress();
   std::optional<ReplicaClaim> FindClaim(ObjectId object, Durability durability);
   bool HasExpired(const Lease& lease) const;
@@ -60,6 +61,7 @@ class ReplicaReceiver {
   ReplicaRebalancer& rebalancer_;
   TransferCounters& inline_counters_;
   std::list<const Lease*> fetching_leases_;
+  TimePoint busy_end_time_;  // See StoreReplicaRequest::avoids_busy_link.
   boost::unordered_flat_map<ObjectId, std::shared_ptr<Lease>> leases_;
   Notifier arrival_notifier_{loop_};
   DomainBalance domain_balance_{view_};

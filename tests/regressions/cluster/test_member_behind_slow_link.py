@@ -3,17 +3,9 @@
 import concurrent.futures
 import threading
 
-import pytest
-
 from network_faults import set_link_rate
 
 
-# Whether the hedges start in time depends on a race.
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=False,
-    reason="a burst that begins at once queues at a slow member",
-)
 def test_group_drains(create_cluster, shape_network):
     cluster = create_cluster(4, shards=1, ram="400MB")
     network = shape_network(cluster)

@@ -218,6 +218,43 @@ TEST_P(PutHedgingTest, PutDoesNotWaitForAConsumerThatWasAlwaysSlow) {
   }
 }
 
+// The producer's link also serves a fast consumer, and nothing has measured the slow one.
+TEST_P(PutHedgingTest, BurstDoesNotWaitForAnUnmeasuredConsumer) {
+  for (size_t index = 0; index < 32; ++index) AddFlow(1, index % 3 == 0 ? 2 : 0);
+  SetLinkRate(1, 64 * kLinkRate);
+  for (size_t index = 2; index < kNodeCount; ++index) SetLinkRate(index, 16 * kLinkRate);
+  SetLinkRate(0, kLinkRate / 4);
+  EXPECT_LT(RunBurst().max_put_time, 2s);  // The slow link needs 21 s.
+}
+
+// One object takes too little time on the slow link to justify a trial.
+TEST_P(PutHedgingTest, BurstDoesNotWaitForTheOnlyConsumerOfItsNode) {
+  for (size_t index = 0; index < 32; ++index) AddFlow(1, 0);
+  for (size_t index = 1; index < kNodeCount; ++index) SetLinkRate(index, 64 * kLinkRate);
+  EXPECT_LT(RunBurst().max_put_time, 2s);  // The slow link needs 8 s.
+}
+
+TEST_P(PutHedgingTest, StandbyReplicasAvoidTheLinksOfConsumers) {
+  constexpr size_t kConsumerCount = 4;
+  for (size_t index = 0; index < 2 * kConsumerCount; ++index)
+    AddFlow(kConsumerCount + index, index % kConsumerCount);
+  RunBurst();
+  // A consumer on the producer's node leaves the replica to a standby.
+  for (size_t index = 3 * kConsumerCount; index < kNodeCount; ++index) AddFlow(index, index);
+  for (int burst_index = 0; burst_index < 4; ++burst_index) {
+    const uint64_t start_bytes = GetReceivedBytes(0) + GetReceivedBytes(1);
+    RunBurst();
+    EXPECT_LT(GetReceivedBytes(0) + GetReceivedBytes(1) - start_bytes, 5 * kObjectBytes);
+  }
+}
+
+TEST_P(PutHedgingTest, StandbyReplicaAcceptsABusyLinkIfEveryNodeConsumes) {
+  for (size_t index = 0; index < kNodeCount; ++index) AddFlow(index, (index + 1) % kNodeCount);
+  RunBurst();
+  AddFlow(0, 0);
+  EXPECT_LT(RunBurst().max_put_time, 3 * kTransferTime);
+}
+
 TEST_P(PutHedgingTest, ConsumerThatSlowsDownDuringTheTransferIsHedged) {
   AddProducers(4);
   RunBurst();

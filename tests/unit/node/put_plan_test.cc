@@ -165,7 +165,7 @@ TEST_F(PutPlanTest, TrialsRunOneAtATimeAndWithinTheirBudget) {
   rates_.trial_count = 0;
   rates_.unpaid_trial_bytes = 4 * kMiB;
   ExpectNoAction();
-  rates_.RecordPut(state_.size);
+  rates_.PayForTrials(state_.size);
   ExpectAction({kStartTrial, kFirstNode});
 }
 
@@ -203,6 +203,12 @@ TEST_F(PutPlanTest, FastTrialBesideAFullLinkIsRejected) {
   AddLaggingTarget(kLinkRate);
   AddFinishedTrial(kLinkRate / 2);
   ExpectAction({kRejectHedge, kSecondNode, kLinkRate});
+}
+
+TEST_F(PutPlanTest, FastTrialBesideOtherPutsOfTheNodeIsAccepted) {
+  AddLaggingTarget(kLinkRate / 5).estimate.max_sender_rate = kLinkRate / 4;
+  AddFinishedTrial(kLinkRate / 2);
+  ExpectAction({kAcceptHedge, kSecondNode, kLinkRate});
 }
 
 TEST_F(PutPlanTest, TrialContinuesIfItsSlowTargetBecomesSilent) {
