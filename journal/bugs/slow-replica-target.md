@@ -12,7 +12,7 @@ that gained nothing, because its own link may be the slow one.
 **Cost.** A producer whose own link is slow shares it with a useless hedge for 0.8 s in every 17 s. A consumer behind the slow link still keeps its names and receives at
 that link's rate: moving them needs a comparison of the members' rates, which was not built.
 
-**Test.** `test_put_beside_slow_link.py`; `test_member_behind_slow_link.py` is expected to fail.
+**Test.** `test_put_beside_slow_link.py` and `test_member_behind_slow_link.py`.
 
 ## Puts without a local copy
 
