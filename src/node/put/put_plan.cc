@@ -169,7 +169,8 @@ class PutPlanner {
 
     const double sender_rate = rate + slow_target.estimate.mean_rate;
     const double highest_rate = std::max(sender_rate, rates_.reference_rate);
-    // The trial has shared this node's link with the other puts, so only the receiver's is in doubt.
+    // The trial has shared this node's link with the other puts, so only the receiver's is in
+    // doubt.
     const bool is_accepted =
         is_sooner && !IsQueued(slow_target, slow_target.estimate.max_receiver_rate, highest_rate);
     // If even a hedge is slow, this node's link is, and a higher reference rate is out of date. A
