@@ -74,7 +74,16 @@ One run each of `rostrum bench campaign`, on a loaded machine.
 A later run with several paths per transfer had no hedge either, but 1.68 bytes per byte and about 83%. With a consumer's link 10 times slower,
 the slowest put took 1.2 s, against 3.6 s before and a limit of 0.8 s.
 
+## Standby replicas on consumers' links
+
+A trace of every put in `uneven_campaigns.py` showed where the bytes beyond the payload come from. With no fault, 0 or 1 of 384 puts had a hedge. A run in which no member shared its
+producer's rack carried 1.02 bytes per byte, and each name that did added 0.04, for its standby replica.
+
+Those standbys were chosen by free RAM alone, so a fifth of them went to a consumer's node, whose link was 80% busy while two dozen others were idle. Such a put took 0.97 s instead of 0.22 s,
+and delayed the four deliveries beside it. A load report cannot prevent that: it comes with a reply, so a producer has none for most peers. The receiver now declines, for one round trip.
+It stays busy for eight times the duration of its deliveries, because a burst's standby requests can arrive before its deliveries do.
+
 ## What remains
 
-The node to which a client uploads is still awaited; see [the earlier record](bugs/slow-replica-target.md). A node's reference rate
+A slow upload [restarts only near its beginning](bugs/slow-replica-target.md). A node's reference rate
 is its own, so a consumer that is slow for small objects from the start is taken for a queue.

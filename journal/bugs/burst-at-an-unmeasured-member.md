@@ -12,4 +12,8 @@
 | Two rejected trials use up the budget, which only the beginning of a put renewed. All 32 had begun, so no trial followed. | The budget grows as targets receive bytes. |
 | Without a fast member, the slow link is its own reference. A trial confirmed that only if one object alone took 0.4 s. | All the node's pending puts count. |
 
-The puts of the test now end within 0.6 to 1.4 s. `FastTrialBesideOtherPutsOfTheNodeIsAccepted` fails without the first change, and `BurstDoesNotWaitForTheOnlyConsumerOfItsNode` without the third.
+With these, 3 of 40 runs still had a put of 4 to 7 s: the producer's node was half full, and the client [uploaded to the slow member](slow-replica-target.md#puts-without-a-local-copy).
+With that fixed too, the last put of the slowest runs among 24 ended after 0.5 to 1.7 s. `FastTrialBesideOtherPutsOfTheNodeIsAccepted` fails without the first change, and `BurstDoesNotWaitForTheOnlyConsumerOfItsNode` without the third.
+
+**Open.** The test also awaits the deliveries, which usually took 2 to 4 s, and over 10 s in 2 of 40 runs whose puts had all ended after 0.6 s. The slow member's node gives its names away, and its
+messages presumably wait behind the chunks of some 20 reads. The test therefore keeps its mark.

@@ -12,15 +12,18 @@ that gained nothing, because its own link may be the slow one.
 **Cost.** A producer whose own link is slow shares it with a useless hedge for 0.8 s in every 17 s. A consumer behind the slow link still keeps its names and receives at
 that link's rate: moving them needs a comparison of the members' rates, which was not built.
 
-**Test.** `test_put_beside_slow_link.py` and `test_member_behind_slow_link.py`.
+**Test.** `test_put_beside_slow_link.py`; for the member, see [a later record](burst-at-an-unmeasured-member.md).
 
 ## Puts without a local copy
 
 Their targets were not watched at all. Now every target but the first, to which the client uploads, is raced in the same way.
 Such a put may have one more target during a race, because a slow target also slows the one that it supplies.
 
-The first target is still awaited. The client is its only source, and cannot upload to two nodes in one attempt, so there is no race that
-shows whose link is slow. Restarting without that evidence would make every large put of a client with a slow or shared link
-lose its first 0.8 s, and could pick the same node again. I did not build it.
+The client is the only source of the first target, and cannot upload to two nodes in one attempt, so no race shows whose link is slow. Restarting every slow
+upload would cost a client with a slow link the start of each put, and could pick the same node again. So the restart is itself the trial, with a budget: it discards at most 1/8 of
+the object, and for 60 s afterwards the client's node avoids that target for uploads and restarts no other. A receiver used to discard the rest of an upload whose copy was gone, over
+the same slow link; it now closes the connection. 60 MB for a consumer behind 4 MB/s took 15 s, and the whole test of it now takes 2.2 to 2.7 s.
 
-`test_forwarded_put_beside_slow_link.py` has both cases. Without the change, the first kept the slow node as a holder.
+Making a standby the first target of every such put would need no measurement. It fails if the standby is slow, and costs a second transfer where one replica suffices.
+
+`test_forwarded_put_beside_slow_link.py` has both cases. An upload that slows down after its first eighth, or within 60 s of another node's, is still awaited.

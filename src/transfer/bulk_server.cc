@@ -204,14 +204,11 @@ Task<Status> BulkServer::ReceiveChunk(BulkSocket& connection, const BulkHeader& 
                                       Upload& upload) {
   co_await Sleep(connection.loop(), Duration::zero());
   const std::shared_ptr<Copy> copy = resources_.copies.FindCopy(request.object);
-  if (upload.error.ok()) {
-    upload.error = copy == nullptr
-                       ? MakeNoCopyError()
-                       : ValidateChunkHeader(request, copy->GetDescriptor(), request.chunk_index);
-  }
-  if (copy == nullptr || !upload.error.ok()) {
-    co_return co_await connection.DiscardPayload(request.payload_size);
-  }
+  // Closing the connection stops the client, which reads a status only after its last chunk.
+  if (copy == nullptr) co_return MakeNoCopyError();
+  if (upload.error.ok())
+    upload.error = ValidateChunkHeader(request, copy->GetDescriptor(), request.chunk_index);
+  if (!upload.error.ok()) co_return co_await connection.DiscardPayload(request.payload_size);
   if (std::exchange(upload.object, request.object) != request.object) upload.chunk_count = 0;
   if (!copy->IsChunkReady(request.chunk_index)) ++upload.chunk_count;
   co_return co_await ReceiveChunkIntoCopy(resources_, connection, request, *copy, upload.error);

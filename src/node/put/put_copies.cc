@@ -47,6 +47,9 @@ PutCopies::~PutCopies() {
 }
 
 Task<> PutCopies::Start(bool may_forward) {
+  if (!object_.IsInline())
+    slow_entry_node_ = services_.rates.GetSlowEntryNode(services_.loop.GetTime());
+  state_.may_restart_upload = !slow_entry_node_;
   if (!services_.use_idle_peer_placement) {
     consumer_nodes_ = services_.hints.GetConsumers(object_);
     state_.consumer_query_time = services_.loop.MakeDeadline(consumer_query_delay_);
@@ -91,6 +94,7 @@ Task<Status> PutCopies::AwaitReservations(TimePoint deadline) {
 Task<Result<std::vector<ReplicaClaim>>> PutCopies::AwaitClaims(uint64_t checksum,
                                                                TimePoint deadline) {
   progress_.is_written = true;
+  state_.may_restart_upload = false;
   state_.deadline = deadline;
   if (!claim_wait_start_time_) claim_wait_start_time_ = services_.loop.GetTime();
   std::optional<ReplicaClaim> local_claim;
@@ -253,6 +257,7 @@ void PutCopies::ApplyAction(const PutAction& action) {
           .is_hedge = std::ranges::any_of(targets_, std::not_fn(&PutTarget::IsActive))};
       if (const auto node = ChooseConsumerNode()) return AddTarget(*node, true, role);
       if (const auto node = ChooseStandbyNode({})) return AddTarget(*node, false, role);
+      if (std::exchange(slow_entry_node_, std::nullopt)) return;
       state_.may_add_target = false;
       retry_time_ =
           std::min(retry_time_, services_.loop.MakeDeadline(services_.hedge.GetTimeout()));
@@ -278,6 +283,9 @@ void PutCopies::ApplyAction(const PutAction& action) {
       return target->SetMode(TargetMode::kRunning);
     case kFetchFromEntry:
       return target->SetSource(progress_.entry_node.value());
+    case kRestartUpload:
+      services_.rates.RecordSlowEntryNode(action.node, services_.loop.GetTime());
+      return target->MarkFailed(Status(ErrorCode::kUnavailable, "the upload was too slow"));
   }
 }
 
@@ -360,6 +368,7 @@ Task<> PutCopies::QueryConsumers(Duration wait_time) {
 
 bool PutCopies::IsCandidate(std::optional<NodeId> slow_node, NodeId node, DomainId domain) const {
   return !IsDomainCovered(domain, slow_node) && !Contains(failed_nodes_, node) &&
+         (progress_.entry_node || node != slow_entry_node_) &&
          std::ranges::find(targets_, node, &PutTarget::node) == targets_.end();
 }
 

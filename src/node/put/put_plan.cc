@@ -28,6 +28,7 @@ class PutPlanner {
     if (plan_.actions.empty() && !state_.is_inline) {
       PauseRedundantTarget();
       if (plan_.actions.empty()) BypassInactiveSources();
+      if (plan_.actions.empty()) RestartSlowUpload();
       if (plan_.actions.empty()) StartTrial();
       if (plan_.actions.empty()) FollowConsumers();
     }
@@ -243,6 +244,19 @@ class PutPlanner {
       const TargetState* source = FindTarget(target.source);
       if (source == nullptr || !source->IsActive(now_))
         AddAction(Kind::kFetchFromEntry, target.node);
+    }
+  }
+
+  // The client may be the slow end, so a restart must be rare and discard little.
+  void RestartSlowUpload() {
+    const TargetState* entry = FindTarget(state_.entry_node);
+    if (entry == nullptr || entry->phase != TargetPhase::kReceiving || !state_.may_restart_upload)
+      return;
+    const bool is_cheap = static_cast<double>(entry->received_bytes) <=
+                          tunables_.max_restart_share * static_cast<double>(state_.size);
+    if (is_cheap && rates_.GetSlowEntryNode(now_).value_or(entry->node) == entry->node &&
+        IsLate(*entry)) {
+      AddAction(Kind::kRestartUpload, entry->node);
     }
   }
 

@@ -4,6 +4,7 @@
 // waits in the queue of a full link. A silent target never finishes, so its hedge starts at once.
 // For a slow one, only a comparison shows whose link is at fault, so its hedge starts as a trial of
 // a few chunks. The hedged target keeps receiving, and the first claims commit the put.
+// A client uploads to one node at a time, so the trial for a slow upload is the put's next attempt.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -63,6 +64,7 @@ struct PutState {
   std::optional<NodeId> entry_node;      // The node to which the client writes.
   TimePoint deadline = kNoDeadline;
   bool may_add_target = true;
+  bool may_restart_upload = true;  // The client is still writing, and no restart was recent.
   TimePoint next_trial_time = TimePoint::min();
   boost::container::small_vector<TargetState, 3> targets;  // In order of creation.
 
@@ -84,6 +86,7 @@ struct PutAction {
     kPauseTarget,
     kResumeTarget,
     kFetchFromEntry,  // Instead of another target.
+    kRestartUpload,   // Ends the attempt. The next one avoids `node` as its entry node.
   };
 
   Kind kind{};

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "base/errors.h"
+#include "base/ids.h"
 #include "node/put/put_tunables.h"
 
 namespace rostrum {
@@ -26,10 +28,19 @@ struct PutRates {
   uint32_t transfer_count = 0;      // The targets that have not claimed their copy yet.
   uint64_t sent_bytes = 0;          // To all targets, since the process started.
   uint64_t hedged_bytes = 0;        // Received by hedges, likewise.
+  NodeId slow_entry_node{};         // Of the last upload that has restarted.
+  TimePoint slow_entry_end_time = TimePoint::min();
 
   double GetFullLinkRate() const { return tunables.full_link_share * reference_rate; }
   bool IsConfirmed(TimePoint now) const { return now < confirmation_end_time; }
+  std::optional<NodeId> GetSlowEntryNode(TimePoint now) const {
+    return now < slow_entry_end_time ? std::optional(slow_entry_node) : std::nullopt;
+  }
 
+  void RecordSlowEntryNode(NodeId node, TimePoint now) {
+    slow_entry_node = node;
+    slow_entry_end_time = now + tunables.confirmation_lifetime;
+  }
   void RecordRate(double rate) { reference_rate = std::max(reference_rate, rate); }
   // `rate` is the reference rate that a trial has shown.
   void ConfirmRate(double rate, TimePoint now) {

@@ -176,7 +176,9 @@ void PutTarget::RecordProgress(const ReplicaProgress& progress) {
       .sender_transfer_count = rates.transfer_count - put_.transfer_count};
   // A copy that follows its source is as fast as it can be.
   const bool may_advance = IsSourceComplete() && state_.mode != TargetMode::kPaused;
-  if (may_advance) rates.RecordRate(meter_.RecordSample(sample, rates));
+  // A client may begin its upload long after the reservation.
+  const bool is_uploading = node() == put_.entry_node && state_.received_bytes > 0;
+  if (may_advance || is_uploading) rates.RecordRate(meter_.RecordSample(sample, rates));
   const uint64_t link_bytes = sample.receiver_bytes + sample.sender_bytes;
   const bool has_queue_advanced =
       std::exchange(link_bytes_, link_bytes) < link_bytes && node() != put_.entry_node;

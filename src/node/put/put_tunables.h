@@ -28,6 +28,9 @@ struct PutTunables {
   double trial_share = 1.0 / 64;
   // Rejected trials may send this share of the bytes that the node replicates.
   double max_rejected_share = 1.0 / 64;
+  // A slow upload restarts on another node until it has sent this share of the object. The node's
+  // uploads then avoid the slow node, and do not restart, for `confirmation_lifetime`.
+  double max_restart_share = 1.0 / 8;
 
   bool IsValid() const {
     const auto is_share = [](double value) { return value > 0 && value < 1; };
@@ -35,7 +38,7 @@ struct PutTunables {
            min_gain >= Duration::zero() && is_share(full_link_share) &&
            max_queue_factor * full_link_share >= 1 && min_queue_time >= Duration::zero() &&
            max_unconfirmed_time >= Duration::zero() && confirmation_lifetime > Duration::zero() &&
-           is_share(trial_share) && is_share(max_rejected_share);
+           is_share(trial_share) && is_share(max_rejected_share) && is_share(max_restart_share);
   }
 };
 

@@ -38,8 +38,8 @@ def test_slow_target_of_a_later_copy_is_replaced(create_cluster, shape_network, 
             assert subscription.poll(timeout=30) is not None
 
 
-@pytest.mark.xfail(reason="a client does not restart a slow upload on another node", strict=False)
 def test_slow_target_of_the_first_copy_is_replaced(create_cluster, shape_network):
-    producer, _, subscription = start_with_slow_node(create_cluster, shape_network, True)
+    producer, slow_node, subscription = start_with_slow_node(create_cluster, shape_network, True)
     with subscription:
-        producer.put("frame", bytes(OBJECT_SIZE), timeout=6)
+        info = producer.put("frame", bytes(OBJECT_SIZE), timeout=6)
+        assert slow_node not in slow_node.cluster.get_holders(info)

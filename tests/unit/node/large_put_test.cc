@@ -66,6 +66,23 @@ class LargePutTest : public testing::Test {
     return host;
   }
 
+  // Begins an attempt of a put that has no local copy, and uploads one chunk of 32. Returns the
+  // node that took the upload, and whether it still has its copy a second later.
+  std::pair<std::string, bool> UploadSlowly() {
+    producer_->host().process->store->SetUsableShares({.bytes = 0});
+    const session::BeginPutRequest request{{put_, "snapshot/0", 8 * kMiB}, kLargePutTimeout};
+    const auto reply = loop_.RunTask(producer_->Call(request, kLargePutTimeout));
+    const NodeContact& node = std::get<session::RemoteLocation>(reply->location).nodes.front();
+    Store& store = *space_.GetHost(node.GetId()).process->store;
+    const std::shared_ptr<Copy> copy = store.FindCopy(reply->object.id);
+    copy->MarkChunkReady(0, ComputeChecksum(copy->PinMemory()->GetChunk(0)));
+    loop_.RunFor(1s);
+    const bool has_copy = store.FindCopy(reply->object.id) != nullptr;
+    producer_->Send(session::AbortPutNotice{put_});
+    loop_.RunFor(1s);
+    return {node.name, has_copy};
+  }
+
   void CreateStream(const StreamOptions& options) {
     const session::ChangeStreamRequest request{.id = {ClientId{2}, 1},
                                                .stream = "snapshot",
@@ -107,6 +124,14 @@ TEST_F(LargePutTest, ReplicaGoesToTheConsumer) {
   JoinGroup(1);
   WriteObject();
   EXPECT_THAT(CommitAndListHolders(), ElementsAre("n0", "n1"));
+}
+
+TEST_F(LargePutTest, SlowUploadRestartsOnceOnAnotherNode) {
+  JoinGroup(1);
+  EXPECT_THAT(UploadSlowly(), testing::Pair("n1", false));
+  EXPECT_THAT(UploadSlowly(), testing::Pair(testing::Ne("n1"), true));
+  loop_.RunFor(PutTunables().confirmation_lifetime);
+  EXPECT_THAT(UploadSlowly(), testing::Pair("n1", false));
 }
 
 TEST_F(LargePutTest, TimingsDivideThePutIntoItsPhases) {

@@ -169,6 +169,32 @@ TEST_F(PutPlanTest, TrialsRunOneAtATimeAndWithinTheirBudget) {
   ExpectAction({kStartTrial, kFirstNode});
 }
 
+TEST_F(PutPlanTest, SlowUploadRestartsUntilAnEighthIsSent) {
+  state_.entry_node = kFirstNode;
+  TargetState& entry = AddLaggingTarget(kLinkRate / 5);
+  entry.received_bytes = 16 * kMiB;
+  ExpectAction({kRestartUpload, kFirstNode});
+  entry.received_bytes = 17 * kMiB;
+  ExpectNoAction();
+}
+
+TEST_F(PutPlanTest, UploadInTheQueueOfAFullLinkDoesNotRestart) {
+  state_.entry_node = kFirstNode;
+  AddLaggingTarget(kLinkRate);
+  ExpectNoAction();
+}
+
+TEST_F(PutPlanTest, AfterARestartOnlyEarlierUploadsToThatNodeRestart) {
+  state_.entry_node = kFirstNode;
+  AddLaggingTarget(kLinkRate / 5);
+  rates_.RecordSlowEntryNode(kSecondNode, now_);
+  ExpectNoAction();
+  rates_.RecordSlowEntryNode(kFirstNode, now_);
+  ExpectAction({kRestartUpload, kFirstNode});
+  state_.may_restart_upload = false;
+  ExpectNoAction();
+}
+
 TEST_F(PutPlanTest, FastTrialIsAccepted) {
   AddLaggingTarget(kLinkRate / 5);
   AddFinishedTrial(kLinkRate / 2);

@@ -294,6 +294,17 @@ TEST_F(TcpTransferTest, RefusesUploadsWithAWrongChecksumIndexOrLength) {
   EXPECT_EQ(upload_chunk(0, object_.chunk_size, 0), ErrorCode::kOk);
 }
 
+TEST_F(TcpTransferTest, UploadFailsBeforeItsEndIfTheCopyIsGone) {
+  const auto client = ConnectClient();
+  const Bytes chunk(object_.chunk_size);
+  const uint64_t checksum = ComputeChecksum(chunk);
+  uint64_t sent_bytes = 0;
+  while (client->UploadChunk(object_, 0, chunk, checksum, IgnoreStall).ok()) {
+    sent_bytes += chunk.size();
+    ASSERT_LT(sent_bytes, kGiB);  // Far more than the sockets' buffers.
+  }
+}
+
 TEST_F(TcpTransferTest, EverySendMethodDeliversConcurrentObjects) {
   uint64_t object_number = 100;
   for (const SendMethod method :
