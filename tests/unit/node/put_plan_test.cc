@@ -165,8 +165,34 @@ TEST_F(PutPlanTest, TrialsRunOneAtATimeAndWithinTheirBudget) {
   rates_.trial_count = 0;
   rates_.unpaid_trial_bytes = 4 * kMiB;
   ExpectNoAction();
-  rates_.RecordPut(state_.size);
+  rates_.PayForTrials(state_.size);
   ExpectAction({kStartTrial, kFirstNode});
+}
+
+TEST_F(PutPlanTest, SlowUploadRestartsUntilAnEighthIsSent) {
+  state_.entry_node = kFirstNode;
+  TargetState& entry = AddLaggingTarget(kLinkRate / 5);
+  entry.received_bytes = 16 * kMiB;
+  ExpectAction({kRestartUpload, kFirstNode});
+  entry.received_bytes = 17 * kMiB;
+  ExpectNoAction();
+}
+
+TEST_F(PutPlanTest, UploadInTheQueueOfAFullLinkDoesNotRestart) {
+  state_.entry_node = kFirstNode;
+  AddLaggingTarget(kLinkRate);
+  ExpectNoAction();
+}
+
+TEST_F(PutPlanTest, AfterARestartOnlyEarlierUploadsToThatNodeRestart) {
+  state_.entry_node = kFirstNode;
+  AddLaggingTarget(kLinkRate / 5);
+  rates_.RecordSlowEntryNode(kSecondNode, now_);
+  ExpectNoAction();
+  rates_.RecordSlowEntryNode(kFirstNode, now_);
+  ExpectAction({kRestartUpload, kFirstNode});
+  state_.may_restart_upload = false;
+  ExpectNoAction();
 }
 
 TEST_F(PutPlanTest, FastTrialIsAccepted) {
@@ -203,6 +229,12 @@ TEST_F(PutPlanTest, FastTrialBesideAFullLinkIsRejected) {
   AddLaggingTarget(kLinkRate);
   AddFinishedTrial(kLinkRate / 2);
   ExpectAction({kRejectHedge, kSecondNode, kLinkRate});
+}
+
+TEST_F(PutPlanTest, FastTrialBesideOtherPutsOfTheNodeIsAccepted) {
+  AddLaggingTarget(kLinkRate / 5).estimate.max_sender_rate = kLinkRate / 4;
+  AddFinishedTrial(kLinkRate / 2);
+  ExpectAction({kAcceptHedge, kSecondNode, kLinkRate});
 }
 
 TEST_F(PutPlanTest, TrialContinuesIfItsSlowTargetBecomesSilent) {
