@@ -3,16 +3,16 @@
 #include <algorithm>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <utility>
 #include <vector>
 
+#include "archive/archive_workers.h"
 #include "archive/replacement_guard.h"
 #include "archive/space_cut.h"
 #include "archive/stream_restore.h"
 #include "base/errors.h"
-#include "base/parallel.h"
 #include "directory/state/shard_state.h"
+#include "protocol/codec.h"
 
 namespace rostrum {
 namespace {
@@ -42,7 +42,9 @@ StoredObjects ListReusableObjects(const CheckpointDirectory& directory,
   }
   StoredObjects objects;
   VisitVersions(manifest, [&](const ArchivedVersion& version) {
-    if (reusable_packs.contains(version.pack)) objects.emplace(version.object, version);
+    if (reusable_packs.contains(version.pack))
+      objects.emplace(version.object,
+                      StoredObject{version.checksum, {version.pack, version.offset}});
   });
   return objects;
 }
@@ -50,8 +52,8 @@ StoredObjects ListReusableObjects(const CheckpointDirectory& directory,
 class CheckpointWriter : public CutSink {
  public:
   CheckpointWriter(const CheckpointDirectory& directory, const ReplacementGuard& guard,
-                   const ArchiveOptions& options)
-      : directory_(directory), guard_(guard), options_(options) {}
+                   ArchiveWorkers& workers, const ArchiveOptions& options)
+      : directory_(directory), guard_(guard), workers_(workers), options_(options) {}
 
   // Returns the manifest, once its packs are durable.
   Result<CheckpointManifest> WritePacks(Client& client, const std::set<std::string>& streams,
@@ -81,8 +83,34 @@ class CheckpointWriter : public CutSink {
 
   bool must_keep_previous() const { return must_keep_previous_; }
 
-  Status WriteObject(const Object& object, ArchivedVersion& version) override {
-    return packs_.AppendObject(object, version);
+  Status WriteObjects(std::span<const CutVersion> versions, std::span<const Holders> holders,
+                      const LocationRecorder& record_location) override {
+    ArchiveWorkers::Job job;
+    job.items.reserve(versions.size());
+    for (size_t index = 0; index < versions.size(); ++index) {
+      job.items.push_back(workers_.MakeItem(EstimateVersionCost(versions[index].size),
+                                            {holders[index].data(), holders[index].size()}));
+    }
+    job.make_task = [&](const WorkScheduler::Batch& batch) {
+      SaveTask task;
+      for (const size_t index : batch.items) task.versions.push_back(versions[index]);
+      return task;
+    };
+    job.record_result = [&](const WorkScheduler::Batch& batch, const std::vector<bool>& is_first,
+                            const ArchiveTaskResult& result) {
+      pack_sizes_.insert(result.pack_sizes.begin(), result.pack_sizes.end());
+      for (size_t position = 0; position < batch.items.size(); ++position) {
+        const std::optional<PackLocation>& location = result.locations.at(position);
+        if (!is_first[position] || !location) continue;
+        ROSTRUM_RETURN_IF_ERROR(record_location(batch.items[position], *location));
+      }
+      // A repeated batch can lack versions that were unpinned after their first copy.
+      for (size_t position = 0; position < batch.items.size(); ++position) {
+        if (is_first[position] && !result.locations[position]) return result.status;
+      }
+      return Status();
+    };
+    return workers_.RunJob(std::move(job));
   }
 
  private:
@@ -92,7 +120,6 @@ class CheckpointWriter : public CutSink {
         CopyCut(client, streams, options_, std::move(stored_objects), *this, progress);
     ROSTRUM_RETURN_IF_ERROR(contents);
     ROSTRUM_RETURN_IF_ERROR(guard_.CheckGeneration(generation_));
-    ROSTRUM_RETURN_IF_ERROR(packs_.FinishPacks());
     CheckpointManifest manifest{.space_id = guard_.space_id,
                                 .omitted_streams = contents->omitted_streams,
                                 .generation = generation_,
@@ -102,9 +129,8 @@ class CheckpointWriter : public CutSink {
     for (auto& [name, stream] : contents->streams) manifest.streams.push_back(std::move(stream));
     VisitVersions(manifest, [&](const auto& version) { manifest.pack_sizes[version.pack] = 0; });
     for (auto& [pack, size] : manifest.pack_sizes) {
-      const Result<uint64_t> file_size = directory_.GetPackSize(pack);
-      ROSTRUM_RETURN_IF_ERROR(file_size);
-      size = *file_size;
+      size = pack_sizes_.at(pack);
+      ROSTRUM_RETURN_IF_ERROR(directory_.CheckPack(pack, size));
     }
     return manifest;
   }
@@ -118,33 +144,91 @@ class CheckpointWriter : public CutSink {
     std::ranges::sort(versions, {}, [](const ArchivedVersion* version) {
       return std::pair(version->pack, version->offset);
     });
-    for (const auto& [pack, size] : previous_.pack_sizes) directory_.EvictPackFromPageCache(pack);
-    PackReader reader(directory_);
-    std::mutex mutex;
-    std::set<PackId> damaged_packs;
-    const auto verify_version = [&](size_t index) {
-      Bytes buffer;
-      const Result<Payload> payload = reader.ReadPayload(*versions[index], buffer);
-      const std::lock_guard lock(mutex);
-      if (!payload.ok() && damaged_packs.insert(versions[index]->pack).second &&
-          options_.on_warning) {
-        options_.on_warning(payload.status().message() + "; its objects are written again");
-      }
-      return CheckNotInterrupted(options_);
+    ArchiveWorkers::Job job;
+    job.items.reserve(versions.size());
+    for (const ArchivedVersion* version : versions)
+      job.items.push_back({EstimateVersionCost(version->size)});
+    job.make_task = [&](const WorkScheduler::Batch& batch) {
+      VerifyTask task;
+      for (const size_t index : batch.items)
+        task.versions.emplace_back(*versions[index]).metadata.attributes.clear();
+      return task;
     };
-    ROSTRUM_RETURN_IF_ERROR(
-        RunUntilFirstError(versions.size(), options_.thread_count, verify_version));
+    std::set<PackId> damaged_packs;
+    job.record_result = [&](const WorkScheduler::Batch& /*batch*/,
+                            const std::vector<bool>& /*is_first*/,
+                            const ArchiveTaskResult& result) {
+      for (const auto& [pack, error] : result.damaged_packs) {
+        if (damaged_packs.insert(pack).second && options_.on_warning)
+          options_.on_warning(error + "; its objects are written again");
+      }
+      return Status();
+    };
+    ROSTRUM_RETURN_IF_ERROR(workers_.RunJob(std::move(job)));
     return damaged_packs;
   }
 
   const CheckpointDirectory& directory_;
   const ReplacementGuard& guard_;
   const CheckpointManifest& previous_ = guard_.previous;
+  ArchiveWorkers& workers_;
   const ArchiveOptions& options_;
-  PackWriter packs_{directory_};
+  std::map<PackId, uint64_t> pack_sizes_ = previous_.pack_sizes;  // As their writers saw them.
   RecoveryGeneration generation_{};
   bool must_keep_previous_ = false;
 };
+
+// A larger item would exceed the size of a message.
+constexpr uint64_t kMaxSentItemBytes = 8 * kMiB;
+// Bounds the message of a batch of items with much metadata and little data.
+constexpr uint64_t kCostPerMetadataByte = 16;
+
+WorkItem MakeRestoreItem(const NamePart& part) {
+  constexpr uint64_t kBytesPerRecord = 64;
+  const NameState& state = part.name->state;
+  const bool is_last = part.end_index == part.name->versions.size();
+  uint64_t metadata_bytes = is_last ? Encode(state).size() : state.name.size();
+  for (size_t index = is_last ? 0 : part.begin_index; index < part.end_index; ++index)
+    metadata_bytes += kBytesPerRecord + part.name->versions[index].metadata.attributes.size();
+  uint64_t cost = part.GetVersions().empty() ? EstimateVersionCost(0) : 0;
+  for (const ArchivedVersion& version : part.GetVersions())
+    cost += EstimateVersionCost(version.size);
+  return {.cost = std::max(cost, kCostPerMetadataByte * metadata_bytes),
+          .is_too_large_to_send = metadata_bytes > kMaxSentItemBytes};
+}
+
+RestoreTask::Part CopyNamePart(const NamePart& part) {
+  const ArchivedName& name = *part.name;
+  if (part.end_index == name.versions.size()) return {name, part.begin_index, part.end_index};
+  const size_t first_index = SubtractSaturating(part.begin_index, 1);
+  const auto versions =
+      std::span(name.versions).subspan(first_index, part.end_index + 1 - first_index);
+  return {{{.name = name.state.name}, {versions.begin(), versions.end()}},
+          part.begin_index - first_index,
+          part.end_index - first_index};
+}
+
+Status RestoreOnWorkers(ArchiveWorkers& workers, std::span<const NamePart> parts, Epoch call_epoch,
+                        const VersionCounter& count_version) {
+  ArchiveWorkers::Job job;
+  job.items.reserve(parts.size());
+  for (const NamePart& part : parts) job.items.push_back(MakeRestoreItem(part));
+  job.make_task = [&](const WorkScheduler::Batch& batch) {
+    RestoreTask task{.call_epoch = call_epoch, .is_repeat = batch.is_repeat};
+    for (const size_t index : batch.items) task.parts.push_back(CopyNamePart(parts[index]));
+    return task;
+  };
+  job.record_result = [&](const WorkScheduler::Batch& batch, const std::vector<bool>& is_first,
+                          const ArchiveTaskResult& /*result*/) {
+    for (size_t position = 0; position < batch.items.size(); ++position) {
+      if (!is_first[position]) continue;
+      for (const ArchivedVersion& version : parts[batch.items[position]].GetVersions())
+        ROSTRUM_RETURN_IF_ERROR(count_version(version.size));
+    }
+    return Status();
+  };
+  return workers.RunJob(std::move(job));
+}
 
 }  // namespace
 
@@ -158,7 +242,13 @@ Result<CheckpointSummary> WriteCheckpoint(Client& client, const std::string& spa
 
   CheckpointSummary summary;
   const ReplacementGuard guard{options.path, *previous, space_id, ancestry, streams};
-  CheckpointWriter writer(directory, guard, options);
+  Result<ArchiveWorkers> workers =
+      ArchiveWorkers::Create(client, options, directory.GetMarkerName());
+  if (!workers.ok()) {
+    directory.AbortWrite();
+    return workers.status();
+  }
+  CheckpointWriter writer(directory, guard, *workers, options);
   const Result<CheckpointManifest> manifest = writer.WritePacks(client, streams, summary.progress);
   const Status status = manifest.ok() && writer.must_keep_previous()
                             ? directory.KeepCheckpoint(*previous, options)
@@ -199,10 +289,11 @@ uint32_t GetMaxToleratedFailures(const CheckpointManifest& manifest, uint32_t sp
 
 Result<CheckpointSummary> RestoreCheckpoint(Client& client, const CheckpointManifest& manifest,
                                             const ArchiveOptions& options) {
-  const CheckpointDirectory directory(options.path);
-  PackReader packs(directory);
+  Result<ArchiveWorkers> workers =
+      ArchiveWorkers::Create(client, options, CheckpointDirectory(options.path).GetMarkerName());
+  ROSTRUM_RETURN_IF_ERROR(workers);
   const Result<ArchiveProgress> progress = RestoreStreams(
-      client, manifest.streams, std::bind_front(&PackReader::ReadPayload, &packs), options);
+      client, manifest.streams, std::bind_front(RestoreOnWorkers, std::ref(*workers)), options);
   ROSTRUM_RETURN_IF_ERROR(progress);
   ROSTRUM_RETURN_IF_ERROR(RestoreDeletedRuns(client, manifest.last_deleted_runs, options));
   return CheckpointSummary{*progress, manifest.streams.size(), manifest.omitted_streams};

@@ -112,6 +112,11 @@ Result<CheckpointManifest> CheckpointDirectory::BeginWrite(const ArchiveOptions&
   return CheckpointManifest();
 }
 
+std::string CheckpointDirectory::GetMarkerName() const {
+  return pending_manifest_path_.empty() ? kManifestName
+                                        : pending_manifest_path_.filename().string();
+}
+
 Status CheckpointDirectory::MoveCheckpoint(const std::filesystem::path& destination) const {
   const auto move_file = [&](const std::filesystem::path& path) {
     const bool is_moved = rename(path.c_str(), (destination / path.filename()).c_str()) == 0;

@@ -56,6 +56,9 @@ class CheckpointDirectory {
   // manifest, or an empty one. Where locks do not work, an earlier writer fails instead.
   // A checkpoint with a damaged manifest moves to a subdirectory, which `options.on_warning` names.
   Result<CheckpointManifest> BeginWrite(const ArchiveOptions& options);
+  // Returns the name of a file that identifies the directory: one that only this write has, or
+  // without BeginWrite the manifest.
+  std::string GetMarkerName() const;
   // Links the files of `previous` into a subdirectory, which `options.on_warning` names.
   Status KeepCheckpoint(const CheckpointManifest& previous, const ArchiveOptions& options) const;
   // Commits a checkpoint, whose packs must be durable.

@@ -9,9 +9,7 @@
 #include "archive/cut_lease.h"
 #include "archive/run_history.h"
 #include "base/errors.h"
-#include "base/parallel.h"
 #include "client/client_impl.h"
-#include "client/get/object_loader.h"
 #include "client/name_states.h"
 #include "directory/state/shard_reader.h"
 #include "directory/state/shard_snapshot.h"
@@ -78,6 +76,7 @@ class CutCopier {
     ArchiveManifest* stream = nullptr;
     size_t name_index = 0;
     size_t version_index = 0;
+    CutSink::Holders holders;
 
     ArchivedName& GetName() const { return stream->names[name_index]; }
     ArchivedVersion& GetVersion() const { return GetName().versions[version_index]; }
@@ -223,6 +222,8 @@ class CutCopier {
       const LookupRequest lookup{.name = name.state.name, .selector = {row.version}};
       const Result<VersionRecord> record = ShardReader(state).Read(lookup);
       ROSTRUM_RETURN_IF_ERROR(record);
+      for (const ReplicaId& replica : record->replicas)
+        pending_versions_.back().holders.push_back(replica.node);
       if (state.retention().IsSpared(id)) streams_with_spared_versions_.insert(&stream);
       if (record->metadata.step) {
         if (row.commit_time < state.recovery_time()) streams_with_earlier_steps_.insert(&stream);
@@ -257,23 +258,32 @@ class CutCopier {
         progress.total_byte_count += version.size;
         return false;
       }
-      version.pack = stored->second.pack;
-      version.offset = stored->second.offset;
+      version.pack = stored->second.location.pack;
+      version.offset = stored->second.location.offset;
       return true;
     });
     std::ranges::sort(pending_versions_, std::greater(), &PendingVersion::age);
 
+    std::vector<CutVersion> versions;
+    std::vector<CutSink::Holders> holders;
+    versions.reserve(pending_versions_.size());
+    holders.reserve(pending_versions_.size());
+    for (PendingVersion& pending : pending_versions_) {
+      const ArchivedVersion& version = pending.GetVersion();
+      versions.push_back({pending.GetName().state.name, version.version, version.object,
+                          version.size, version.checksum});
+      holders.push_back(std::move(pending.holders));
+    }
+
     std::mutex mutex;
     std::vector<bool> is_copied(pending_versions_.size());
     size_t first_uncopied_index = 0;
-    return RunUntilFirstError(is_copied.size(), options_.thread_count, [&](size_t index) -> Status {
-      ArchivedVersion& version = pending_versions_[index].GetVersion();
-      const Result<Object> object =
-          ReadObject(pending_versions_[index].GetName().state.name, version);
-      ROSTRUM_RETURN_IF_ERROR(object);
-      ROSTRUM_RETURN_IF_ERROR(sink.WriteObject(*object, version));
+    return sink.WriteObjects(versions, holders, [&](size_t index, PackLocation location) {
       const std::lock_guard lock(mutex);
-      stored_objects[version.object] = version;
+      ArchivedVersion& version = pending_versions_[index].GetVersion();
+      version.pack = location.pack;
+      version.offset = location.offset;
+      stored_objects[version.object] = {version.checksum, location};
       is_copied[index] = true;
       while (first_uncopied_index + 1 < is_copied.size() && is_copied[first_uncopied_index]) {
         ++first_uncopied_index;
@@ -281,22 +291,6 @@ class CutCopier {
       lease_.RecordProgress(pending_versions_[first_uncopied_index].age);
       return CountVersion(version.size, options_, progress);
     });
-  }
-
-  Result<Object> ReadObject(const std::string& name, const ArchivedVersion& version) {
-    client::CallContext call(options_.call);
-    call.ExemptTransfers();
-    Result<Object> object = client::GetObject(
-        *client_.GetSession(), name, {.selector = {version.version}}, call, version.object);
-    // With `skip_lost`, the next cut omits the version.
-    if (object.code() == ErrorCode::kRetired ||
-        (object.code() == ErrorCode::kLost && options_.skip_lost)) {
-      return MakeError(ErrorCode::kRetired, "version {} of {:?} was deleted before it was copied",
-                       version.version, name);
-    }
-    if (!object.ok() || object->info.checksum == version.checksum) return object;
-    return MakeError(ErrorCode::kCorruption, "version {} of {:?} has another checksum than the cut",
-                     version.version, name);
   }
 
   Client::Impl& client_;

@@ -1,7 +1,6 @@
 #include "archive/stream_restore.h"
 
 #include <algorithm>
-#include <deque>
 #include <map>
 #include <mutex>
 #include <utility>
@@ -22,23 +21,6 @@ namespace rostrum {
 namespace {
 
 using client::NameStateAccess;
-
-constexpr size_t kMaxPendingPutsPerName = 64;
-
-// The versions that one run put to one name.
-struct NamePart {
-  const ArchivedName* name = nullptr;
-  size_t begin_index = 0;
-  size_t end_index = 0;
-
-  std::span<const ArchivedVersion> GetVersions() const {
-    return std::span(name->versions).subspan(begin_index, end_index - begin_index);
-  }
-  bool HasLargeObject() const {
-    return std::ranges::any_of(GetVersions(),
-                               [](const auto& version) { return version.size > kMaxInlineBytes; });
-  }
-};
 
 // A version's run follows from the time of its commit, so the versions are restored run by run.
 struct RunPhase {
@@ -107,18 +89,6 @@ std::map<PhaseKey, RunPhase> PlanPhases(std::span<const ArchiveManifest> streams
   return phases;
 }
 
-// Returns the versions that each group has acknowledged as lost, without those that returned in
-// time to be copied. The group has yet to receive these.
-std::map<std::string, VersionSet> ListOmittedSkippedVersions(const ArchivedName& name) {
-  std::map<std::string, VersionSet> groups = name.state.skipped_versions;
-  for (auto& [group, versions] : groups) {
-    for (const ArchivedVersion& version : name.versions) {
-      if (versions.Contains(version.version)) versions.Erase(version.version);
-    }
-  }
-  return groups;
-}
-
 StreamUpdate MakeForcedUpdate(const StreamOptions& options) {
   StreamUpdate update;
   update.until_consumed = options.until_consumed;
@@ -160,8 +130,8 @@ uint64_t ComputeMaxRegularBytes(std::span<const ArchiveManifest> streams,
 
 class StreamRestorer {
  public:
-  StreamRestorer(Client& client, const PayloadReader& read_payload, const ArchiveOptions& options)
-      : client_(client), read_payload_(read_payload), options_(options) {}
+  StreamRestorer(Client& client, const PartRestorer& restore_parts, const ArchiveOptions& options)
+      : client_(client), restore_parts_(restore_parts), options_(options) {}
 
   const ArchiveProgress& progress() const { return progress_; }
 
@@ -186,20 +156,20 @@ class StreamRestorer {
 
   Status RestoreContents(std::span<const ArchiveManifest> streams) {
     const std::jthread renewal_thread = StartRenewals(streams);
-    std::map<PhaseKey, RunPhase> phases = PlanPhases(streams, max_regular_bytes_);
+    const std::map<PhaseKey, RunPhase> phases = PlanPhases(streams, max_regular_bytes_);
     for (const auto& [key, phase] : phases) {
       for (const NamePart& part : phase.parts) {
         for (const auto& version : part.GetVersions()) progress_.total_byte_count += version.size;
       }
     }
-    for (auto& [key, phase] : phases) {
+    for (const auto& [key, phase] : phases) {
       for (const ArchiveManifest* stream : phase.streams) {
         ROSTRUM_RETURN_IF_ERROR(StartRuns(*stream, key.run));
       }
-      const auto small_parts = std::ranges::partition(phase.parts, &NamePart::HasLargeObject);
-      ROSTRUM_RETURN_IF_ERROR(
-          RestoreParts({phase.parts.begin(), small_parts.begin()}, options_.thread_count));
-      ROSTRUM_RETURN_IF_ERROR(RestoreParts(small_parts, options_.GetSmallObjectThreadCount()));
+      ROSTRUM_RETURN_IF_ERROR(restore_parts_(phase.parts, map_.epoch, [this](uint64_t size) {
+        const std::lock_guard lock(progress_mutex_);
+        return CountVersion(size, options_, progress_);
+      }));
     }
     ROSTRUM_RETURN_IF_ERROR(RunForEachStream(streams, &StreamRestorer::FinishStream));
     return RunForEachStream(streams, &StreamRestorer::FinishImport);
@@ -387,79 +357,8 @@ class StreamRestorer {
     return {};
   }
 
-  Status RestoreParts(std::span<const NamePart> parts, size_t thread_count) {
-    return RunUntilFirstError(parts.size(), thread_count,
-                              [&](size_t index) { return RestorePart(parts[index]); });
-  }
-
-  using PendingPuts = std::deque<std::pair<PutFuture, const ArchivedVersion*>>;
-
-  Status RestorePart(const NamePart& part) {
-    const ArchivedName& name = *part.name;
-    RestoreNameRequest restore{.name = name.state.name, .call_epoch = map_.epoch};
-    if (part.begin_index > 0)
-      restore.expected_version = name.versions[part.begin_index - 1].version;
-    Bytes buffer;
-    PendingPuts puts;
-    for (const ArchivedVersion& version : part.GetVersions()) {
-      restore.latest_version = version.version - 1;
-      const bool follows_gap = restore.latest_version != restore.expected_version;
-      ROSTRUM_RETURN_IF_ERROR(AwaitPuts(puts, follows_gap ? 0 : kMaxPendingPutsPerName));
-      if (follows_gap) {
-        ROSTRUM_RETURN_IF_ERROR(NameStateAccess::RestoreName(client_, restore, options_.call));
-      }
-      ROSTRUM_RETURN_IF_ERROR(StartPut(restore.name, version, buffer, puts));
-      restore.expected_version = version.version;
-    }
-    ROSTRUM_RETURN_IF_ERROR(AwaitPuts(puts, 0));
-    if (part.end_index < name.versions.size()) return {};
-
-    restore.latest_version = name.state.latest_version;
-    restore.history = name.state.history;
-    ROSTRUM_RETURN_IF_ERROR(NameStateAccess::RestoreName(client_, restore, options_.call));
-    ROSTRUM_RETURN_IF_ERROR(AckVersions(restore.name, name.state.acknowledgements));
-    return AckVersions(restore.name, ListOmittedSkippedVersions(name));  // They are now retired.
-  }
-
-  Status AckVersions(const std::string& name, const std::map<std::string, VersionSet>& groups) {
-    for (const auto& [group, versions] : groups) {
-      for (const VersionRange range : versions.ListRanges()) {
-        ROSTRUM_RETURN_IF_ERROR(
-            NameStateAccess::AckRange(client_, name, group, range, map_.epoch, options_.call));
-      }
-    }
-    return {};
-  }
-
-  Status StartPut(const std::string& name, const ArchivedVersion& version, Bytes& buffer,
-                  PendingPuts& puts) {
-    const Result<Payload> payload = read_payload_(version, buffer);
-    ROSTRUM_RETURN_IF_ERROR(payload);
-    Result<PutFuture> put = NameStateAccess::RestoreVersion(
-        client_, name, *payload, version.version, version.metadata, options_.call);
-    ROSTRUM_RETURN_IF_ERROR(put);
-    puts.emplace_back(*std::move(put), &version);
-    // A queue of large puts would outlast their timeouts.
-    return version.size > kMaxInlineBytes ? AwaitPuts(puts, 0) : Status();
-  }
-
-  Status AwaitPuts(PendingPuts& puts, size_t max_pending_count) {
-    for (; puts.size() > max_pending_count; puts.pop_front()) {
-      const auto& [put, version] = puts.front();
-      const Result<VersionInfo> info = put.Wait({kNoTimeout, options_.call.is_interrupted});
-      ROSTRUM_RETURN_IF_ERROR(info);
-      if (info->version != version->version) {
-        return MakeError(ErrorCode::kAlreadyExists, "another client put {:?} during the import",
-                         info->name);
-      }
-      const std::lock_guard lock(progress_mutex_);
-      ROSTRUM_RETURN_IF_ERROR(CountVersion(version->size, options_, progress_));
-    }
-    return {};
-  }
-
   Client& client_;
-  const PayloadReader& read_payload_;
+  const PartRestorer& restore_parts_;
   const ArchiveOptions& options_;
   const uint64_t import_id_ = client::GenerateRandomId() | 1;
   ClusterMap map_;  // Has only the epoch at the start, the number of shards and the protection.
@@ -488,9 +387,9 @@ Status ExcludeImportedGenerations(Client& client, std::span<const ArchiveManifes
 }  // namespace
 
 Result<ArchiveProgress> RestoreStreams(Client& client, std::span<const ArchiveManifest> streams,
-                                       const PayloadReader& read_payload,
+                                       const PartRestorer& restore_parts,
                                        const ArchiveOptions& options) {
-  StreamRestorer restorer(client, read_payload, options);
+  StreamRestorer restorer(client, restore_parts, options);
   ROSTRUM_RETURN_IF_ERROR(restorer.CheckStreamsAreEmpty(streams));
   ROSTRUM_RETURN_IF_ERROR(ExcludeImportedGenerations(client, streams));
   ROSTRUM_RETURN_IF_ERROR(restorer.DeclareStreams(streams));

@@ -7,17 +7,19 @@
 
 #include "archive/archive_file.h"
 #include "archive/archive_options.h"
+#include "archive/name_restore.h"
 
 namespace rostrum {
 
-// Returns the verified payload of a version, which may point into the buffer. Must be thread-safe.
-using PayloadReader = std::function<Result<Payload>(const ArchivedVersion&, Bytes& buffer)>;
+// Has the effect of RestoreNameParts.
+using PartRestorer =
+    std::function<Status(std::span<const NamePart>, Epoch call_epoch, const VersionCounter&)>;
 
 // Recreates `streams` with their settings, runs, versions, sequences and acknowledgements. Fails
 // with kAlreadyExists if one of them has a name, a run, a rollback, another import or other
 // settings.
 Result<ArchiveProgress> RestoreStreams(Client& client, std::span<const ArchiveManifest> streams,
-                                       const PayloadReader& read_payload,
+                                       const PartRestorer& restore_parts,
                                        const ArchiveOptions& options);
 
 // Makes each stream's next run exceed the given one, which ended with a deletion of the stream.

@@ -1,10 +1,13 @@
 #include "cli/checkpoint_command.h"
 
 #include <fmt/ranges.h>
+#include <sys/prctl.h>
 
+#include <csignal>
 #include <cstdio>
 #include <memory>
 
+#include "archive/archive_task.h"
 #include "archive/replacement_guard.h"
 #include "base/clock.h"
 #include "base/errors.h"
@@ -15,6 +18,7 @@
 #include "console/interrupt.h"
 #include "launch/process.h"
 #include "launch/stop_space.h"
+#include "protocol/archive_worker_messages.h"
 #include "protocol/codec.h"
 
 namespace rostrum {
@@ -89,9 +93,31 @@ Status RunCheckpoints(const CheckpointArguments& arguments) {
   }
 }
 
+// See kArchiveWorkerCommand.
+Status RunWorkerCommand(const ConnectOptions& connect) {
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0) return MakeSystemError("prctl");
+  const Result<Bytes> encoded = ReadFile("/dev/stdin", kGiB);
+  ROSTRUM_RETURN_IF_ERROR(encoded);
+  const Result<ArchiveWorkerInput> input = Decode<ArchiveWorkerInput>(*encoded);
+  ROSTRUM_RETURN_IF_ERROR(input);
+  const Bytes output = Encode(RunArchiveWorker(connect, *input));
+  if (std::fwrite(output.data(), 1, output.size(), stdout) == output.size()) return {};
+  return MakeSystemError("write standard output");
+}
+
+// ArchiveTaskRunner runs this command. It is hidden from the help.
+void AddArchiveWorkerCommand(CLI::App& app) {
+  const auto connect = std::make_shared<ConnectOptions>();
+  CLI::App& command = *app.add_subcommand(kArchiveWorkerCommand)->group("");
+  command.add_option("space", connect->space)->required();
+  command.add_option("node", connect->node)->required();
+  SetAction(command, [connect] { return RunWorkerCommand(*connect); });
+}
+
 }  // namespace
 
 void AddCheckpointCommand(CLI::App& app) {
+  AddArchiveWorkerCommand(app);
   const auto arguments = std::make_shared<CheckpointArguments>();
   CLI::App& command =
       *app.add_subcommand("checkpoint", "Save all streams to a directory while the stages run");

@@ -19,6 +19,7 @@
 #include "base/tuning.h"
 #include "cluster/mtu_monitor.h"
 #include "net/descriptor_budget.h"
+#include "node/admin/archive_task_runner.h"
 #include "node/code_locking.h"
 #include "node/feature_level_marker.h"
 #include "node/link/link_monitor.h"
@@ -94,6 +95,7 @@ class NodeProcess {
   std::optional<Node> node_;
   std::optional<MtuMonitor> mtu_monitor_;
   std::optional<LinkMonitor> link_monitor_;
+  std::optional<ArchiveTaskRunner> archive_tasks_;
   Bytes shutdown_record_;
   ThreadPool contact_writer_{"contact", /*max_thread_count=*/1};
   ThreadPool file_worker_{"data-directory", /*max_thread_count=*/1};
@@ -190,6 +192,10 @@ Status NodeProcess::Start(NodeContact contact, const std::filesystem::path& dire
   mtu_monitor_.emplace(*network_, node_->view());
   link_monitor_.emplace(network_->GetRpc(Plane::kData), network_->GetProbeRpc(), node_->view(),
                         transfer_->resources(), [this] { mtu_monitor_->StartQuarantine(); });
+  archive_tasks_.emplace(network_->GetRpc(Plane::kData),
+                         std::vector<std::string>{"rostrum", kArchiveWorkerCommand,
+                                                  space_.path().string(), options_.name},
+                         kCutLifetime / 2);
   ROSTRUM_RETURN_IF_ERROR(network_->Start(
       {.arena_descriptor = store_->GetArenaDescriptor(),
        .on_session = std::bind_front(&Node::AcceptSession, &*node_),

@@ -50,9 +50,9 @@ def run_repeatedly(*functions):
             future.result()
 
 
-def start_checkpoint(cluster, directory, *options):
+def start_checkpoint(cluster, directory, *options, **process_options):
     command = [EXECUTABLE, "checkpoint", directory, f"--space={cluster.space}", *options]
-    return spawn_process(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    return spawn_process(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, **process_options)
 
 
 @contextlib.contextmanager

@@ -37,17 +37,31 @@ def restore_space(target, directory):
     target.run("down", "--discard")
 
 
-@contextlib.contextmanager
-def start_paused_checkpoint(cluster, directory, *options):
-    """Yield a process that has taken its cut, and is stopped while it writes its first pack."""
-    with start_checkpoint(cluster, directory, "--threads=1", *options) as process:
-        try:
-            while not any(directory.glob("rostrum-pack-*.tmp-*")):
-                assert process.poll() is None, process.stderr.read()
-            process.send_signal(signal.SIGSTOP)
-            yield process
-        finally:
-            process.kill()
+@pytest.fixture
+def start_paused_checkpoint(fault_library, tmp_path):
+    """A function that yields a process which has its cut, and is stopped in its first write."""
+
+    @contextlib.contextmanager
+    def start_process(cluster, directory, *options):
+        (fault_file := tmp_path / "fault").write_text("hang")
+        variables = {
+            "LD_PRELOAD": str(fault_library),
+            "SPILL_FAULT_FILE": str(fault_file),
+            "SPILL_FAULT_PATH": "rostrum-pack-",
+        }
+        options = ("--threads=1", *options)
+        with start_checkpoint(cluster, directory, *options, env=os.environ | variables) as process:
+            try:
+                while not any(directory.glob("rostrum-pack-*.tmp-*")):
+                    assert process.poll() is None, process.stderr.read()
+                process.send_signal(signal.SIGSTOP)
+                os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOWAIT)
+                fault_file.unlink()
+                yield process
+            finally:
+                process.kill()
+
+    return start_process
 
 
 def put_small_objects(client, stream, count=3000):
@@ -181,7 +195,7 @@ def test_later_checkpoints_write_only_new_objects_and_delete_old_ones(
 
 @pytest.mark.parametrize("fault", [None, "leader change", "pin expiry"])
 def test_versions_that_retire_during_a_checkpoint_are_not_skipped(
-    start_cluster, target, directory, fault
+    start_cluster, target, directory, start_paused_checkpoint, fault
 ):
     def count_used_bytes(status):
         return sum(node["ram_used_bytes"] for node in status["nodes"])
@@ -208,7 +222,7 @@ def test_versions_that_retire_during_a_checkpoint_are_not_skipped(
 
 @pytest.mark.parametrize("failure", ["killed", "pin limit", "full target"])
 def test_failed_checkpoint_leaves_the_previous_one_and_no_pin(
-    start_cluster, target, directory, failure
+    start_cluster, target, directory, start_paused_checkpoint, failure
 ):
     cluster = start_cluster()
     client = cluster.connect()
@@ -293,7 +307,7 @@ def test_space_that_was_not_restored_does_not_replace_the_checkpoint(
 
 
 def test_writers_that_no_lock_excludes_leave_a_complete_checkpoint(
-    start_cluster, target, directory
+    start_cluster, target, directory, start_paused_checkpoint
 ):
     cluster = start_cluster(3)
     payloads = put_small_objects(cluster.connect(), "data")

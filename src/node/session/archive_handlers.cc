@@ -11,6 +11,7 @@ namespace rostrum {
 namespace {
 
 constexpr Duration kMinHoldTime = std::chrono::milliseconds(100);
+constexpr Duration kMinPollTimeout = std::chrono::seconds(2);
 
 Status CheckShard(const ClusterMap& map, GroupId shard) {
   if (ToInteger(shard) < map.shards.size()) return {};
@@ -27,6 +28,21 @@ ArchiveHandlers::ArchiveHandlers(SessionContext& context)
   handlers_.Register(this, &ArchiveHandlers::RelayToShard<session::RetireLostVersionsRequest>);
   handlers_.Register(this, &ArchiveHandlers::ListVersions);
   handlers_.Register(this, &ArchiveHandlers::RenewCut);
+  handlers_.Register(this, &ArchiveHandlers::PollArchiveTask);
+  handlers_.Register<session::EndArchiveTaskRequest>(
+      [this](const session::EndArchiveTaskRequest& request) {
+        context_.rpc.Send(request.node, request.notice);
+        return EmptyReply();
+      });
+}
+
+Task<Result<std::optional<Bytes>>> ArchiveHandlers::PollArchiveTask(
+    session::PollArchiveTaskRequest request) {
+  const Duration timeout =
+      std::min(request.timeout,
+               std::max<Duration>(context_.view.settings().failure_timeout, kMinPollTimeout));
+  co_return co_await context_.rpc.Call(request.node, request.node_request,
+                                       context_.loop.MakeDeadline(timeout));
 }
 
 Task<Result<session::SpaceCut>> ArchiveHandlers::TakeCut(session::TakeCutRequest request) {

@@ -4,12 +4,13 @@
 
 #include "net/dispatcher.h"
 #include "node/session/session_context.h"
+#include "protocol/archive_worker_messages.h"
 #include "protocol/cut_messages.h"
 #include "protocol/version_list_messages.h"
 
 namespace rostrum {
 
-// Relays one session's requests that read or restore whole shards.
+// Relays one session's requests that read or restore whole shards, or run tasks on other nodes.
 class ArchiveHandlers {
  public:
   explicit ArchiveHandlers(SessionContext& context);
@@ -18,6 +19,7 @@ class ArchiveHandlers {
   Task<Result<session::SpaceCut>> TakeCut(session::TakeCutRequest request);
   Task<Result<ReplicaBytes>> RenewCut(session::RenewCutRequest request);
   Task<Result<VersionPage<VersionInfo>>> ListVersions(session::ListVersionsRequest request);
+  Task<Result<std::optional<Bytes>>> PollArchiveTask(session::PollArchiveTaskRequest request);
   template <typename Request, typename Reply = typename decltype(Request::shard_request)::Reply>
   Task<Result<Reply>> RelayToShard(Request request);
 
