@@ -3,7 +3,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -35,9 +34,6 @@ struct ArchiveOptions {
   std::function<void(const std::string&)> on_warning;
   // The space was created for this restore, with the tolerated_failures that the user chose.
   bool is_new_space = false;
-
-  // Small objects are limited by the latency of requests, and need little memory.
-  uint32_t GetSmallObjectThreadCount() const { return std::min(16 * thread_count, 256U); }
 };
 
 inline Status CheckNotInterrupted(const ArchiveOptions& options) {

@@ -8,12 +8,19 @@
 
 #include "base/errors.h"
 #include "base/parallel.h"
+#include "client/client_impl.h"
 #include "client/name_states.h"
+#include "protocol/name_restore_messages.h"
 
 namespace rostrum {
 namespace {
 
-constexpr size_t kMaxPendingPutsPerName = 64;
+// Of the parts without a large object. A client has at most 256 running puts.
+constexpr size_t kMaxGroupPartCount = 256;
+constexpr size_t kMaxGroupThreadCount = 4;
+constexpr size_t kMaxPendingPutCount = 64;
+constexpr size_t kMaxRequestsPerMessage = 256;
+constexpr size_t kMaxHistoryBytesPerMessage = 4 * kMiB;
 
 bool HasLargeObject(const NamePart& part) {
   return std::ranges::any_of(part.GetVersions(),
@@ -32,37 +39,149 @@ std::map<std::string, VersionSet> ListOmittedSkippedVersions(const ArchivedName&
   return groups;
 }
 
+// Restores a group of parts in rounds, each with one message for all of their names.
 struct NameRestorer {
-  using PendingPuts = std::deque<std::pair<PutFuture, const ArchivedVersion*>>;
+  struct PendingPut {
+    PutFuture future;
+    const std::string* name = nullptr;
+    const ArchivedVersion* version = nullptr;
+  };
 
-  Status RestoreParts(std::span<const NamePart> parts, size_t thread_count) const {
-    return RunUntilFirstError(parts.size(), thread_count,
-                              [&](size_t index) { return RestorePart(parts[index]); });
+  static Version GetPreviousVersion(const ArchivedName& name, size_t index) {
+    return index == 0 ? 0 : name.versions[index - 1].version;
+  }
+  static bool FollowsGap(const NamePart& part) {
+    return part.GetVersions().front().version !=
+           GetPreviousVersion(*part.name, part.begin_index) + 1;
   }
 
-  Status RestorePart(const NamePart& part) const {
-    const ArchivedName& name = *part.name;
-    RestoreNameRequest restore{.name = name.state.name, .call_epoch = call_epoch};
-    if (part.begin_index > 0)
-      restore.expected_version = name.versions[part.begin_index - 1].version;
-    Bytes buffer;
-    PendingPuts puts;
-    bool may_exist = overlap == RestoreOverlap::kLikely;
-    for (const ArchivedVersion& version : part.GetVersions()) {
-      // A second put would need capacity that a full space lacks.
-      may_exist = may_exist && IsRestored(restore.name, version);
-      restore.latest_version = version.version - 1;
-      if (!may_exist) ROSTRUM_RETURN_IF_ERROR(StartPut(restore, version, buffer, puts));
-      restore.expected_version = version.version;
+  Status RestoreGroup(std::span<const NamePart> parts) const {
+    std::vector<NamePart> remaining(parts.begin(), parts.end());
+    // A second put would need capacity that a full space lacks.
+    for (NamePart& part : remaining) {
+      while (overlap == RestoreOverlap::kLikely && !part.GetVersions().empty() &&
+             IsRestored(part.name->state.name, part.GetVersions().front())) {
+        ++part.begin_index;
+      }
     }
-    ROSTRUM_RETURN_IF_ERROR(AwaitPuts(restore.name, puts, 0));
-    if (part.end_index < name.versions.size()) return {};
+    while (true) {
+      std::erase_if(remaining, [](const NamePart& part) { return part.GetVersions().empty(); });
+      if (remaining.empty()) return RestoreStates(parts);
+      ROSTRUM_RETURN_IF_ERROR(SkipGaps(remaining));
+      ROSTRUM_RETURN_IF_ERROR(PutUntilGaps(remaining));
+    }
+  }
 
-    restore.latest_version = name.state.latest_version;
-    restore.history = name.state.history;
-    ROSTRUM_RETURN_IF_ERROR(client::NameStateAccess::RestoreName(client, restore, options.call));
-    ROSTRUM_RETURN_IF_ERROR(AckVersions(restore.name, name.state.acknowledgements));
-    return AckVersions(restore.name, ListOmittedSkippedVersions(name));  // They are now retired.
+  // Retires the version numbers that precede the first version of each part.
+  Status SkipGaps(std::span<const NamePart> parts) const {
+    std::vector<session::NameRequest> requests;
+    std::vector<const NamePart*> owners;
+    for (const NamePart& part : parts) {
+      if (!FollowsGap(part)) continue;
+      owners.push_back(&part);
+      requests.emplace_back(
+          RestoreNameRequest{.name = part.name->state.name,
+                             .expected_version = GetPreviousVersion(*part.name, part.begin_index),
+                             .latest_version = part.GetVersions().front().version - 1,
+                             .call_epoch = call_epoch});
+    }
+    return SendRequests(std::move(requests), [&](size_t index) {
+      return IsRestored(owners[index]->name->state.name, owners[index]->GetVersions().front());
+    });
+  }
+
+  // Advances each part to its next gap or its end.
+  Status PutUntilGaps(std::span<NamePart> parts) const {
+    Bytes buffer;
+    std::deque<PendingPut> puts;
+    for (NamePart& part : parts) {
+      const std::string& name = part.name->state.name;
+      do {
+        const ArchivedVersion& version = part.name->versions[part.begin_index++];
+        const Result<Payload> payload = read_payload(version, buffer);
+        ROSTRUM_RETURN_IF_ERROR(payload);
+        Result<PutFuture> put = client::NameStateAccess::RestoreVersion(
+            client, name, *payload, version.version, version.metadata, options.call);
+        if (!put.ok() && !IsRestored(name, version)) return put.status();
+        if (put.ok()) puts.push_back({*std::move(put), &name, &version});
+        // A queue of large puts would outlast their timeouts.
+        ROSTRUM_RETURN_IF_ERROR(
+            AwaitPuts(puts, version.size > kMaxInlineBytes ? 0 : kMaxPendingPutCount));
+      } while (!part.GetVersions().empty() && !FollowsGap(part));
+    }
+    return AwaitPuts(puts, 0);
+  }
+
+  Status AwaitPuts(std::deque<PendingPut>& puts, size_t max_pending_count) const {
+    for (; puts.size() > max_pending_count; puts.pop_front()) {
+      const auto& [put, name, version] = puts.front();
+      const Result<VersionInfo> info = put.Wait({kNoTimeout, options.call.is_interrupted});
+      if (!info.ok() && !IsRestored(*name, *version)) return info.status();
+      if (info.ok() && info->version != version->version) {
+        return MakeError(ErrorCode::kAlreadyExists, "another client put {:?} during the import",
+                         *name);
+      }
+      ROSTRUM_RETURN_IF_ERROR(count_version(version->size));
+    }
+    return {};
+  }
+
+  Status RestoreStates(std::span<const NamePart> parts) const {
+    std::vector<session::NameRequest> states;
+    std::vector<session::NameRequest> acknowledgements;
+    for (const NamePart& part : parts) {
+      const ArchivedName& name = *part.name;
+      if (part.end_index < name.versions.size()) continue;
+      states.emplace_back(
+          RestoreNameRequest{.name = name.state.name,
+                             .expected_version = GetPreviousVersion(name, part.end_index),
+                             .latest_version = name.state.latest_version,
+                             .history = name.state.history,
+                             .call_epoch = call_epoch});
+      AddAcknowledgements(name.state.name, name.state.acknowledgements, acknowledgements);
+      // These versions are retired by then.
+      AddAcknowledgements(name.state.name, ListOmittedSkippedVersions(name), acknowledgements);
+    }
+    ROSTRUM_RETURN_IF_ERROR(SendRequests(std::move(states)));
+    return SendRequests(std::move(acknowledgements));
+  }
+
+  void AddAcknowledgements(const std::string& name, const std::map<std::string, VersionSet>& groups,
+                           std::vector<session::NameRequest>& requests) const {
+    for (const auto& [group, versions] : groups) {
+      for (const VersionRange range : versions.ListRanges()) {
+        requests.emplace_back(AckRequest{.name = name,
+                                         .group = group,
+                                         .first_version = range.first,
+                                         .last_version = range.last,
+                                         .call_epoch = call_epoch,
+                                         .is_restored = true});
+      }
+    }
+  }
+
+  // Returns the first error of a request whose index fails `is_redundant`, if that is set.
+  Status SendRequests(std::vector<session::NameRequest> requests,
+                      const std::function<bool(size_t)>& is_redundant = {}) const {
+    for (size_t index = 0; index < requests.size();) {
+      session::RestoreNamesRequest message;
+      size_t history_bytes = 0;
+      for (size_t next = index; next < std::min(requests.size(), index + kMaxRequestsPerMessage) &&
+                                history_bytes < kMaxHistoryBytesPerMessage;
+           ++next) {
+        if (const auto* state = std::get_if<RestoreNameRequest>(&requests[next]))
+          history_bytes += state->history.size();
+        message.requests.push_back(std::move(requests[next]));
+      }
+      const Result<std::vector<Status>> statuses =
+          client::NameStateAccess::GetImpl(client).Call(std::move(message), options.call);
+      ROSTRUM_RETURN_IF_ERROR(statuses);
+      for (const Status& status : *statuses) {
+        if (!status.ok() && !(is_redundant && is_redundant(index))) return status;
+        ++index;
+      }
+    }
+    return {};
   }
 
   bool IsRestored(const std::string& name, const ArchivedVersion& version) const {
@@ -70,50 +189,6 @@ struct NameRestorer {
     const Result<VersionInfo> info = client.Stat(name, {.version = version.version}, options.call);
     // Only the name's last part lets versions retire.
     return info.ok() ? info->checksum == version.checksum : info.code() == ErrorCode::kRetired;
-  }
-
-  Status AckVersions(const std::string& name,
-                     const std::map<std::string, VersionSet>& groups) const {
-    for (const auto& [group, versions] : groups) {
-      for (const VersionRange range : versions.ListRanges()) {
-        ROSTRUM_RETURN_IF_ERROR(client::NameStateAccess::AckRange(client, name, group, range,
-                                                                  call_epoch, options.call));
-      }
-    }
-    return {};
-  }
-
-  // `gap` has the version numbers that precede `version`.
-  Status StartPut(const RestoreNameRequest& gap, const ArchivedVersion& version, Bytes& buffer,
-                  PendingPuts& puts) const {
-    const bool follows_gap = gap.latest_version != gap.expected_version;
-    ROSTRUM_RETURN_IF_ERROR(AwaitPuts(gap.name, puts, follows_gap ? 0 : kMaxPendingPutsPerName));
-    if (follows_gap) {
-      const Status status = client::NameStateAccess::RestoreName(client, gap, options.call);
-      if (!status.ok()) return IsRestored(gap.name, version) ? Status() : status;
-    }
-    const Result<Payload> payload = read_payload(version, buffer);
-    ROSTRUM_RETURN_IF_ERROR(payload);
-    Result<PutFuture> put = client::NameStateAccess::RestoreVersion(
-        client, gap.name, *payload, version.version, version.metadata, options.call);
-    if (!put.ok()) return IsRestored(gap.name, version) ? Status() : put.status();
-    puts.emplace_back(*std::move(put), &version);
-    // A queue of large puts would outlast their timeouts.
-    return version.size > kMaxInlineBytes ? AwaitPuts(gap.name, puts, 0) : Status();
-  }
-
-  Status AwaitPuts(const std::string& name, PendingPuts& puts, size_t max_pending_count) const {
-    for (; puts.size() > max_pending_count; puts.pop_front()) {
-      const auto& [put, version] = puts.front();
-      const Result<VersionInfo> info = put.Wait({kNoTimeout, options.call.is_interrupted});
-      if (!info.ok() && !IsRestored(name, *version)) return info.status();
-      if (info.ok() && info->version != version->version) {
-        return MakeError(ErrorCode::kAlreadyExists, "another client put {:?} during the import",
-                         name);
-      }
-      ROSTRUM_RETURN_IF_ERROR(count_version(version->size));
-    }
-    return {};
   }
 
   Client& client;
@@ -132,9 +207,17 @@ Status RestoreNameParts(Client& client, std::span<const NamePart> parts, Epoch c
   const NameRestorer restorer{client, call_epoch, overlap, read_payload, options, count_version};
   std::vector<NamePart> sorted_parts(parts.begin(), parts.end());
   const auto small_parts = std::ranges::stable_partition(sorted_parts, HasLargeObject);
-  ROSTRUM_RETURN_IF_ERROR(
-      restorer.RestoreParts({sorted_parts.begin(), small_parts.begin()}, options.thread_count));
-  return restorer.RestoreParts(small_parts, options.GetSmallObjectThreadCount());
+  ROSTRUM_RETURN_IF_ERROR(RunUntilFirstError(
+      parts.size() - small_parts.size(), options.thread_count, [&](size_t index) {
+        return restorer.RestoreGroup({&sorted_parts[index], 1});
+      }));
+  const size_t group_size = std::clamp<size_t>(
+      DivideRoundingUp(small_parts.size(), kMaxGroupThreadCount), 1, kMaxGroupPartCount);
+  return RunUntilFirstError(
+      DivideRoundingUp(small_parts.size(), group_size), kMaxGroupThreadCount, [&](size_t index) {
+        const std::span<const NamePart> rest = std::span(small_parts).subspan(index * group_size);
+        return restorer.RestoreGroup(rest.first(std::min(rest.size(), group_size)));
+      });
 }
 
 }  // namespace rostrum

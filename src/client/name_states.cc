@@ -52,24 +52,6 @@ Result<StreamSnapshot> NameStateAccess::ListNameStates(Client& client, std::stri
   return snapshot;
 }
 
-Status NameStateAccess::RestoreName(Client& client, const RestoreNameRequest& request,
-                                    const CallOptions& call) {
-  CallContext context(call);
-  return client.impl_->Call(session::RestoreNameRequest{request}, context).status();
-}
-
-Status NameStateAccess::AckRange(Client& client, const std::string& name, const std::string& group,
-                                 VersionRange range, Epoch call_epoch, const CallOptions& call) {
-  CallContext context(call);
-  const session::AckRequest request{.name = name,
-                                    .group = group,
-                                    .first_version = range.first,
-                                    .last_version = range.last,
-                                    .call_epoch = call_epoch,
-                                    .is_restored = true};
-  return client.impl_->Call(request, context).status();
-}
-
 }  // namespace client
 
 Result<Backlog> Client::ListUnacknowledged(std::string_view pattern, std::string_view group,

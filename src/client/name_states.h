@@ -28,16 +28,12 @@ struct NameStateAccess {
   static Client::Impl& GetImpl(Client& client) { return *client.impl_; }
   static Result<StreamSnapshot> ListNameStates(Client& client, std::string_view pattern,
                                                const CallOptions& call);
-  static Status RestoreName(Client& client, const RestoreNameRequest& request,
-                            const CallOptions& call);
   static Status ChangeStream(Client& client, std::string_view stream,
                              const session::StreamChange& change, const CallOptions& call);
   // Like Client::PutAsync, for a version from an archive or a checkpoint.
   static Result<PutFuture> RestoreVersion(Client& client, std::string_view name,
                                           const Payload& payload, Version version,
                                           const VersionMetadata& metadata, const CallOptions& call);
-  static Status AckRange(Client& client, const std::string& name, const std::string& group,
-                         VersionRange range, Epoch call_epoch, const CallOptions& call);
 };
 
 }  // namespace rostrum::client

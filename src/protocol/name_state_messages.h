@@ -73,13 +73,5 @@ struct ListNameStatesRequest {
   Duration timeout{};
 };
 
-struct RestoreNameRequest {
-  static constexpr MessageType kType{Plane::kSession, "session.RestoreName"};
-  using Reply = EmptyReply;
-
-  rostrum::RestoreNameRequest shard_request;
-  Duration timeout{};
-};
-
 }  // namespace session
 }  // namespace rostrum

@@ -236,7 +236,6 @@ struct AckRequest {
   Epoch call_epoch{};
   bool is_lost_event = false;
   Duration timeout{};
-  bool is_restored = false;
   bool is_data_event = false;
   std::optional<ObjectId> read_object;
 };

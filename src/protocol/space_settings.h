@@ -21,7 +21,7 @@ struct SpaceSettings {
   // A node that is silent for this long is declared dead. Every other failure timer scales with it.
   Duration failure_timeout = std::chrono::seconds(4);
   // A directory shard answers puts with backpressure at this size, about 4 million live versions.
-  uint64_t shard_memory_bytes = kGiB;
+  uint64_t shard_memory_bytes = 2 * kGiB;
   // The readers of one object form striped trees, which need no message per piece. It is off
   // because one slow reader slows its whole subtree. Turn it on only if all links are equal and
   // the readers start together. See journal/fan-in.md.

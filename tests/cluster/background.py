@@ -52,7 +52,9 @@ def run_repeatedly(*functions):
 
 def start_checkpoint(cluster, directory, *options, **process_options):
     command = [EXECUTABLE, "checkpoint", directory, f"--space={cluster.space}", *options]
-    return spawn_process(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, **process_options)
+    return spawn_process(
+        command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, **process_options
+    )
 
 
 @contextlib.contextmanager

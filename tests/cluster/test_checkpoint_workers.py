@@ -166,7 +166,9 @@ def test_restore_continues_a_name_that_a_faulty_node_began(
     def find_reader():
         for pid in list_workers(target.path):
             with contextlib.suppress(OSError):
-                if pack.resolve() in [link.readlink() for link in Path(f"/proc/{pid}/fd").iterdir()]:
+                if pack.resolve() in [
+                    link.readlink() for link in Path(f"/proc/{pid}/fd").iterdir()
+                ]:
                     return pid
         return None
 

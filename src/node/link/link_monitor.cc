@@ -297,6 +297,7 @@ Task<> LinkMonitor::AwaitRecovery(Measurement evidence) {
     activity_end_time_ = loop_.MakeDeadline(tunables_.evidence_lifetime);
     co_await Sleep(loop_, tunables_.retest_interval);
     const bool loses_packets = co_await DetectPacketLoss();
+    if (view_.snapshot().is_isolated) continue;
     // Without other nodes to compare with, there is none to prefer either.
     if (helpers_.empty()) break;
     if (loses_packets) {

@@ -18,6 +18,12 @@ Status CheckShard(const ClusterMap& map, GroupId shard) {
   return MakeError(ErrorCode::kInvalidArgument, "the space has no shard {}", ToInteger(shard));
 }
 
+template <typename Request>
+Task<Status> CallNameShard(LeaderClient& leaders, Request& request, TimePoint deadline) {
+  const Result<EmptyReply> reply = co_await leaders.CallShard(request, deadline);
+  co_return reply.status();
+}
+
 }  // namespace
 
 ArchiveHandlers::ArchiveHandlers(SessionContext& context)
@@ -28,12 +34,28 @@ ArchiveHandlers::ArchiveHandlers(SessionContext& context)
   handlers_.Register(this, &ArchiveHandlers::RelayToShard<session::RetireLostVersionsRequest>);
   handlers_.Register(this, &ArchiveHandlers::ListVersions);
   handlers_.Register(this, &ArchiveHandlers::RenewCut);
+  handlers_.Register(this, &ArchiveHandlers::RestoreNames);
   handlers_.Register(this, &ArchiveHandlers::PollArchiveTask);
   handlers_.Register<session::EndArchiveTaskRequest>(
       [this](const session::EndArchiveTaskRequest& request) {
         context_.rpc.Send(request.node, request.notice);
         return EmptyReply();
       });
+}
+
+Task<Result<std::vector<Status>>> ArchiveHandlers::RestoreNames(
+    session::RestoreNamesRequest request) {
+  const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(request.requests.size());
+  for (session::NameRequest& name_request : request.requests) {
+    tasks.push_back(std::visit(
+        [&](auto& shard_request) {
+          return CallNameShard(context_.leaders, shard_request, deadline);
+        },
+        name_request));
+  }
+  co_return co_await RunAll(context_.loop, std::move(tasks));
 }
 
 Task<Result<std::optional<Bytes>>> ArchiveHandlers::PollArchiveTask(

@@ -6,6 +6,7 @@
 #include "node/session/session_context.h"
 #include "protocol/archive_worker_messages.h"
 #include "protocol/cut_messages.h"
+#include "protocol/name_restore_messages.h"
 #include "protocol/version_list_messages.h"
 
 namespace rostrum {
@@ -19,6 +20,7 @@ class ArchiveHandlers {
   Task<Result<session::SpaceCut>> TakeCut(session::TakeCutRequest request);
   Task<Result<ReplicaBytes>> RenewCut(session::RenewCutRequest request);
   Task<Result<VersionPage<VersionInfo>>> ListVersions(session::ListVersionsRequest request);
+  Task<Result<std::vector<Status>>> RestoreNames(session::RestoreNamesRequest request);
   Task<Result<std::optional<Bytes>>> PollArchiveTask(session::PollArchiveTaskRequest request);
   template <typename Request, typename Reply = typename decltype(Request::shard_request)::Reply>
   Task<Result<Reply>> RelayToShard(Request request);

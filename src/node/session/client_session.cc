@@ -57,7 +57,12 @@ Result<session::HelloReply> ClientSession::AnswerHello(const session::HelloReque
 
 Result<EmptyReply> ClientSession::AnswerPing(const session::PingRequest& /*request*/) {
   ROSTRUM_RETURN_IF_ERROR(channel_->CheckAdmission());
-  if (context_.view.IsReady() && !context_.view.snapshot().is_isolated) return EmptyReply{};
+  const ClusterSnapshot& snapshot = context_.view.snapshot();
+  // A local client has the same faulty link. Through another node, it would take events of its
+  // groups whose objects it cannot download.
+  const bool shares_fault =
+      context_.is_local && snapshot.GetCondition(context_.view.local_node()).HasSlowLink();
+  if (context_.view.IsReady() && (!snapshot.is_isolated || shares_fault)) return EmptyReply{};
   return MakeError(ErrorCode::kUnavailable,
                    "the node is disconnected from its space: most other nodes do not answer it. {}",
                    kLostQuorumRemedy);

@@ -33,7 +33,6 @@ MetadataHandlers::MetadataHandlers(SessionContext& context)
   handlers_.Register(this, &MetadataHandlers::ListNames);
   handlers_.Register(this, &MetadataHandlers::ReadClocks);
   handlers_.Register(this, &MetadataHandlers::ListNameStates);
-  handlers_.Register(this, &MetadataHandlers::RestoreName);
   handlers_.Register(this, &MetadataHandlers::AckVersions);
   handlers_.Register(this, &MetadataHandlers::RetireVersion);
 }
@@ -110,10 +109,6 @@ Task<Result<NameStatePage>> MetadataHandlers::ListNameStates(
   co_return page;
 }
 
-Task<Result<EmptyReply>> MetadataHandlers::RestoreName(session::RestoreNameRequest request) {
-  return leaders_.CallShard(request.shard_request, loop_.MakeDeadline(request.timeout));
-}
-
 Task<Result<EmptyReply>> MetadataHandlers::AckVersions(session::AckRequest request) {
   AckRequest ack{.name = std::move(request.name),
                  .group = std::move(request.group),
@@ -121,7 +116,6 @@ Task<Result<EmptyReply>> MetadataHandlers::AckVersions(session::AckRequest reque
                  .last_version = request.last_version,
                  .call_epoch = request.call_epoch,
                  .is_lost_event = request.is_lost_event,
-                 .is_restored = request.is_restored,
                  .is_data_event = request.is_data_event,
                  .read_object = request.read_object};
   return leaders_.CallShard(ack, loop_.MakeDeadline(request.timeout));

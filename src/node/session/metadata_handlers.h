@@ -18,7 +18,6 @@ class MetadataHandlers {
   Task<Result<std::vector<VersionInfo>>> ListNames(session::ListRequest request);
   Task<Result<std::vector<ShardClock>>> ReadClocks(session::ReadClocksRequest request);
   Task<Result<NameStatePage>> ListNameStates(session::ListNameStatesRequest request);
-  Task<Result<EmptyReply>> RestoreName(session::RestoreNameRequest request);
   Task<Result<EmptyReply>> AckVersions(session::AckRequest request);
   Task<Result<EmptyReply>> RetireVersion(session::RetireRequest request);
 

@@ -18,8 +18,8 @@ constexpr uint32_t kCommand = WorkScheduler::kCommand;
 constexpr TimePoint kStartTime{1h};
 
 // Each item is a batch. Item i is on the workers i and i + 1, modulo 4.
-WorkScheduler MakeScheduler(uint32_t item_count, const std::vector<bool>& is_excluded = {
-                                                     false, false, false, false}) {
+WorkScheduler MakeScheduler(uint32_t item_count,
+                            const std::vector<bool>& is_excluded = {false, false, false, false}) {
   std::vector<WorkItem> items;
   items.reserve(item_count);
   for (uint32_t index = 0; index < item_count; ++index)

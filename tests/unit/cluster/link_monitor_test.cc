@@ -208,6 +208,20 @@ TEST(LinkMonitorTest, ALinkThatPassesOnlySmallMessagesIsReported) {
       test.loop().RunUntil([&] { return test.GetNode(test.consumer).has_packet_size_fault; }, 1s));
 }
 
+TEST(LinkMonitorTest, AnIsolatedNodeKeepsItsLocalClientsOnlyIfItsLinkIsFaulty) {
+  MonitoredSpace test(1);
+  test.network().SetLinkRate(test.consumer, kHealthyLinkRate / 10);
+  ASSERT_TRUE(test.RunUntilState(test.consumer, true, 1s));
+  for (const NodeId node : {test.consumer, test.observer}) {
+    test.network().IsolateNode(node);
+    test.loop().RunFor(20s);
+    ASSERT_TRUE(test.GetView(node).snapshot().is_isolated);
+    SimulatedSession session(test.loop(), test.space().GetHost(node));
+    const session::PingRequest ping;
+    EXPECT_EQ(test.loop().RunTask(session.Call(ping, 1s)).ok(), node == test.consumer);
+  }
+}
+
 TEST(LinkMonitorTest, NoLinkIsDegradedByOtherCauses) {
   using Fault = std::function<void(MonitoredSpace&)>;
   const std::map<std::string, Fault> faults = {

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "protocol/directory_messages.h"
+#include "protocol/name_state_messages.h"
+
+namespace rostrum::session {
+
+using NameRequest = std::variant<RestoreNameRequest, rostrum::AckRequest>;
+
+// Sends the requests to their shards concurrently, and returns the status of each.
+struct RestoreNamesRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.RestoreNames"};
+  using Reply = std::vector<Status>;
+
+  std::vector<NameRequest> requests;
+  Duration timeout{};
+};
+
+}  // namespace rostrum::session
