@@ -86,10 +86,10 @@ class LineageSpace:
         """Return an unused step for which the payload of `name` has a size in `sizes`."""
         return next(step for step in self._counter if generate_payload(name, step).size in sizes)
 
-    def make_lineage(self, name, inputs):
+    def make_lineage(self, name, inputs, step=None):
         parameters = {
             "name": name,
-            "step": self.choose_step(name, OUTPUT_SIZES),
+            "step": step or self.choose_step(name, OUTPUT_SIZES),
             "input_digest": compute_digest(generate_payload(put.name, put.step) for put in inputs),
         }
         return rostrum.Lineage(RECIPE, [(put.name, put.version) for put in inputs], parameters)
@@ -106,13 +106,13 @@ class LineageSpace:
     def put_output(self, name, inputs):
         return self.put_with_lineage(self.make_lineage(name, inputs))
 
-    def put_dependent_output(self, name, inputs):
+    def put_dependent_output(self, name, inputs, put_with_lineage=None):
         """A put takes replicas if a shard answers late. Such a version is retired and replaced."""
 
         def put_with_lineage_protection():
             lineage = self.make_lineage(name, inputs)
             start_time = time.monotonic()
-            put = self.put_with_lineage(lineage)
+            put = (put_with_lineage or self.put_with_lineage)(lineage)
             if put.protection == "lineage":
                 return put
             put_seconds = time.monotonic() - start_time

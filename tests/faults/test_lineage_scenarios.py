@@ -1,6 +1,7 @@
 """Lineage under load: verification, pins, regeneration and the fallbacks to replicas."""
 
 import concurrent.futures
+import functools
 import json
 import os
 import signal
@@ -11,7 +12,7 @@ import pytest
 
 import recipe_program
 from harness import EXECUTABLE, make_environment, spawn_process
-from lineage_space import RECIPE, LineageSpace, expand_inputs
+from lineage_space import RECIPE, CommittedPut, LineageSpace, expand_inputs
 from recording_client import LARGE_NAME, check_result, describe_version, generate_payload
 
 
@@ -53,7 +54,7 @@ def test_many_readers_and_a_subscriber_cause_one_regeneration(space):
     source = space.put_input()
     space.put_input("output/0")
     output = space.put_dependent_output("output/0", [source])
-    space.put_input("output/0")
+    last_version = space.put_input("output/0").version
 
     space.fail_holder("freeze")
     subscription = space.client.subscribe(["output/*"])
@@ -61,11 +62,14 @@ def test_many_readers_and_a_subscriber_cause_one_regeneration(space):
         readers = [executor.submit(space.check_readable, output) for _ in range(100)]
         space.holder.wait_for_state("suspect")
         sample_count = executions.count(source.name)
-        events = [space.client.poll(subscription, 60)["event"] for _ in range(3)]
+        events = [space.client.poll(subscription, 60)["event"]]
+        while events[-1].version < last_version:
+            events.append(space.client.poll(subscription, 60)["event"])
         for reader in readers:
             reader.result()
-    assert [event.version for event in events] == [1, 2, 3]
-    assert events[1].object.checksum == output.checksum
+    data_events = [event for event in events if event.kind != "retired"]
+    assert [event.version for event in data_events] == [1, output.version, last_version]
+    assert data_events[1].object.checksum == output.checksum
     assert executions.count(source.name) == sample_count + 1
     space.finish_and_check()
 
@@ -94,10 +98,10 @@ def test_stat_and_status_show_lineage_workers_and_regenerations(space):
     space.start_workers()
     space.wait_for_verified_workers()
     source = space.put_input()
-    lineage = space.make_lineage("output/0", [source])
-    output = space.put_with_lineage(lineage)
+    output = space.put_dependent_output("output/0", [source])
+    lineage = space.make_lineage("output/0", [source], output.step)
     assert space.get_version_info(output).lineage == lineage
-    rows = read_rows("stat", output.name, "--version=1")
+    rows = read_rows("stat", output.name, f"--version={output.version}")
     assert ["recipe", RECIPE] in rows
     assert ["protection", "lineage"] in rows
     assert any(source.name in row for row in rows)
@@ -140,20 +144,21 @@ def test_failed_worker_is_replaced(space, fault):
     space.finish_and_check()
 
 
-def put_output_with_cli(space, path, inputs):
-    parameters = space.make_lineage("output/0", inputs).parameters | {"note": "; exit 1"}
+def put_output_with_cli(space, path, lineage):
+    parameters = lineage.parameters | {"note": "; exit 1"}
     name, step = parameters["name"], parameters["step"]
     path.write_bytes(generate_payload(name, step))
     options = [f"--node={space.holder.name}", f"--step={step}", f'--attrs={{"step": {step}}}']
     options += [f"--recipe={RECIPE}", f"--parameters={json.dumps(parameters)}"]
-    for source in inputs:
-        options += ["--input", source.name, source.version]
+    for source_name, source_version in lineage.inputs:
+        options += ["--input", source_name, source_version]
     fields = {"name": name, "step": step, "details": {"has_sequence": False}}
     with space.producer.history.record_operation("put", **fields) as record:
         space.cluster.run_cli("put", name, path, *options)
         info = space.client.client.stat(name)
         record.update(describe_version(info), kind=info.protection)
-    return info
+    holders = space.cluster.get_holders(info)
+    return CommittedPut(name, info.version, step, info.checksum, info.protection, holders)
 
 
 def test_crashed_worker_is_replaced_and_leaks_no_pin(
@@ -162,8 +167,8 @@ def test_crashed_worker_is_replaced_and_leaks_no_pin(
     space.wait_for_verified_workers()
     source = space.put_input(LARGE_NAME)
     inputs = [space.put_input("input/$(x)"), source]
-    output = put_output_with_cli(space, tmp_path / "output", inputs)
-    assert output.protection == "lineage"
+    put_with_cli = functools.partial(put_output_with_cli, space, tmp_path / "output")
+    output = space.put_dependent_output("output/0", inputs, put_with_cli)
     space.fail_holder("freeze")
     space.holder.wait_for_state("suspect")
     crash_marker.touch()
