@@ -42,6 +42,7 @@ struct BacklogOffer {
   Duration wait_time{};
   bool is_held = false;     // The member has yet to acknowledge an earlier version.
   bool is_missing = false;  // The first object has not reached the member's node.
+  ObjectId first_object{};
 };
 
 // A name whose future versions could go to another member.
@@ -55,6 +56,19 @@ struct NameMove {
   std::string name;
   SubscriptionId member{};
   bool includes_backlog = false;
+  ObjectId late_object{};  // If set, this version moves even if its event is not on the node yet.
+};
+
+// A version that the assigner has planned for the member, and that has not arrived.
+struct ExpectedObject {
+  std::string name;
+  ObjectId object;
+};
+
+struct ObjectProgress {
+  ObjectId object;
+  std::optional<uint64_t> received_bytes;  // It has no value if the node has no copy.
+  bool is_committed = false;               // The node has its event.
 };
 
 // An object that is not inline has reached the member's node.
@@ -79,6 +93,7 @@ struct MemberDescription {
 
 struct MemberAdvice {
   std::vector<NameMove> moves;
+  std::vector<ExpectedObject> expected_objects;
   uint32_t weight = kDefaultMemberWeight;
   bool requests_name_offers = false;
   bool is_evicted = false;
@@ -99,6 +114,7 @@ struct ReportMemberRequest {
   std::optional<MemberDescription> description;
   MemberState state;
   std::vector<ObjectArrival> arrivals;  // Since the last report.
+  std::vector<ObjectProgress> progress;  // Of the last advice's `expected_objects`.
   std::vector<BacklogOffer> backlog_offers;
   std::vector<NameOffer> name_offers;
 };

@@ -163,6 +163,7 @@ enum class NameChangeKind : uint8_t {
   kRetarget,  // The versions that commit from now on go to `member`.
   kReturn,    // The node has discarded the events above `position`. They go to `member`, or to any.
   kKeep,      // The client needs the withheld versions in order to acknowledge.
+  kReplan,    // The version with `object`, whose event the node lacks, goes to `member`.
 };
 
 // What a group member's node asks of the shard for one of its names.
@@ -174,6 +175,7 @@ struct NameChange {
   std::vector<FailedDelivery> failures;
   Duration keep_time{};  // For kKeep: until then, the name moves only if it is fully acknowledged.
   uint64_t number = 0;   // Counts from 1 for each shard.
+  ObjectId object{};
 };
 
 enum class ShardProgress : uint8_t {
@@ -206,6 +208,7 @@ struct EventBatch {
   std::map<std::string, bool> withheld_names;
   // Unacknowledged events, without records, that the client received before it resumed.
   std::vector<ShardEvent> held_events;
+  bool has_new_plan = false;  // A put has begun for this member. The assigner awaits its progress.
 };
 
 // A long poll for the batch after `received_batch`. The leader retains a batch until a request

@@ -9,6 +9,10 @@
 #include "base/errors.h"
 #include "directory/subscription/name_rate.h"
 
+#include <fcntl.h> //TRACE
+#include <unistd.h> //TRACE
+#define TRACE(...) do { static int fd = getenv("GT") ? open(getenv("GT"), O_WRONLY|O_APPEND|O_CREAT, 0644) : -1; if (fd >= 0) { static auto t0 = loop_.GetTime(); std::string l = fmt::format("{:.3f} ", fmod(ToSeconds(loop_.GetTime().time_since_epoch()), 1000)) + fmt::format(__VA_ARGS__) + "\n"; (void)t0; (void)!write(fd, l.data(), l.size()); } } while (0) //TRACE
+static double K(const char* n, double d) { return getenv(n) ? atof(getenv(n)) : d; } //TRACE
 namespace rostrum {
 namespace {
 
@@ -16,7 +20,11 @@ namespace {
 constexpr size_t kMaxCandidateCount = 512;
 constexpr size_t kMaxComparisonsPerReport = 8192;
 constexpr size_t kMaxPlanCount = 65536;
+constexpr size_t kMaxExpectedObjectCount = 64;
 constexpr size_t kMaxListedProblemCount = 8;
+
+// Fewer harmful transfers than this may be noise, so a path needs a second one to count as slow.
+constexpr double kMinSystematicShare = 0.125;
 
 // From this size, a second transfer costs enough to need GroupTunables::min_gain.
 constexpr uint64_t kMinCostlyTransferBytes = kMiB;
@@ -57,7 +65,7 @@ Result<MemberAdvice> GroupAssigner::AcceptReport(ReportMemberRequest report) {
                                std::move(*report.description), tunables_)
                   .first->second;
     const ReceiveHistory& history = member->description().history;
-    if (history.rate > 0) member->RestoreReceiveRate(history.rate, loop_.GetTime());
+    if (history.rate > 0) member->link().RestoreCapacity(history.rate, loop_.GetTime());
     if (typical_size_ == 0) typical_size_ = static_cast<double>(history.typical_size);
   }
   if (IsEvicting(report.member)) {
@@ -69,21 +77,70 @@ Result<MemberAdvice> GroupAssigner::AcceptReport(ReportMemberRequest report) {
       std::max(report.state.completed_count, previous.completed_count) - previous.completed_count;
   work_.version_count += CountReportedVersions(report.state) - CountReportedVersions(previous);
   member->SetState(report.state, completion_count_, loop_.GetTime());
-  for (const auto& [object, age] : report.arrivals) {
-    const auto plan = plans_.find(object);
-    if (plan == plans_.end()) continue;
-    RemovePlan(plan, plan->second.member == member->id() ? std::optional(age) : std::nullopt);
-  }
+  RecordProgress(*member, report);
   RefreshSummary();
 
   MemberAdvice advice{.weight = member->weight(),
                       .member_count = members_.size(),
                       .median_service_time = FromSeconds(summary_.median.service_seconds),
                       .history = {member->GetReceiveRate(), static_cast<uint64_t>(typical_size_)}};
-  MoveBacklog(*member, report.backlog_offers, advice.moves);
+  MoveLateTransfers(*member, advice.moves);
+  if (advice.moves.empty()) MoveBacklog(*member, report.backlog_offers, advice.moves);
   if (advice.moves.empty()) MoveNames(*member, report.name_offers, advice.moves);
   advice.requests_name_offers = IsMoreEven(member->GetRelativeLoad(), summary_.min_load, 0);
+  for (const auto& [object, transfer] :
+       member->link().transfers() | std::views::take(kMaxExpectedObjectCount)) {
+    advice.expected_objects.push_back({transfer.name, object});
+  }
   return advice;
+}
+
+void GroupAssigner::RecordProgress(MemberModel& member, const ReportMemberRequest& report) {
+  const TimePoint now = loop_.GetTime();
+  for (const TransferTime& time :
+       member.link().RecordProgress(report, summary_.median.seconds_per_byte, now)) {
+    RecordTransferTime(member, time);
+  }
+  for (const auto& [object, age] : report.arrivals) {
+    if (plans_.contains(object)) schedule_.RecordArrival(RemovePlan(object).name, object, now - age);
+  }
+  // A move has no effect if the version's event was on its way to this member.
+  for (const BacklogOffer& offer : report.backlog_offers) {
+    const auto plan = plans_.find(offer.first_object);
+    if (plan == plans_.end() || plan->second == member.id()) continue;
+    PlannedTransfer transfer = RemovePlan(offer.first_object);
+    transfer.move_count -= std::min(transfer.move_count, 1U);
+    AddPlan(member, offer.first_object, std::move(transfer));
+  }
+}
+
+void GroupAssigner::RecordTransferTime(const MemberModel& member, const TransferTime& time) {
+  constexpr double kMinSlowdown = 1.4;
+  // Any idle time of the link matters to a producer whose puts wait for one another.
+  static double kMinSlowdownIfBehind = K("KB",1.1);
+  constexpr double kHarmfulSlowdown = 2.5;
+  const NodeId node = member.description().node;
+  const double slowdown = (time.seconds - ToSeconds(tunables_.min_gain)) /
+                          (time.link_seconds * summary_.median.GetNoiseFactor());
+  const TimePoint now = loop_.GetTime();
+  const bool is_behind = schedule_.IsBehind(time.name, now);
+  if (time.is_complete) TRACE("time {} m{} {:.2f} link {:.2f} behind {}", time.name.substr(time.name.find('/')), ToInteger(node) % 1000, time.seconds, time.link_seconds, is_behind);
+  const bool is_slow = slowdown >= (is_behind ? kMinSlowdownIfBehind : kMinSlowdown);
+  const bool is_harmful = is_slow && (is_behind || slowdown >= kHarmfulSlowdown);
+  if (time.is_complete) {
+    const double weight = 1 / std::max(summary_.name_count, 8.0);
+    harmful_share_ += weight * ((is_harmful ? 1 : 0) - harmful_share_);
+    if (!is_slow) paths_.RecordFastTransfer(time.producer, node);
+  }
+  if (!is_slow) return;
+  paths_.RecordSlowTransfer(time.producer, node, time.object,
+                            time.seconds / static_cast<double>(time.size),
+                            is_harmful && harmful_share_ >= kMinSystematicShare, now);
+  if (paths_.GetSecondsPerByte(time.producer, node, now) > 0 &&
+      !paths_.IsProducerSlow(time.producer, now) &&
+      time.seconds > PredictEvenSplit(static_cast<double>(time.size))) {
+    schedule_.MarkLeaving(time.name);
+  }
 }
 
 MemberModel* GroupAssigner::FindMember(SubscriptionId id) {
@@ -97,11 +154,9 @@ void GroupAssigner::RemoveMember(SubscriptionId id, uint32_t attempt) {
 }
 
 void GroupAssigner::EraseMember(SubscriptionId id) {
-  const MemberModel* member = FindMember(id);
+  MemberModel* member = FindMember(id);
   if (member == nullptr) return;
-  for (auto plan = plans_.begin(); plan != plans_.end();) {
-    plan = plan->second.member == id ? RemovePlan(plan, std::nullopt) : std::next(plan);
-  }
+  while (!member->link().transfers().empty()) RemovePlan(member->link().transfers().begin()->first);
   for (const std::string& pattern : member->description().patterns) {
     patterns_.RemovePattern(pattern, id);
   }
@@ -110,19 +165,45 @@ void GroupAssigner::EraseMember(SubscriptionId id) {
   members_.erase(id);
 }
 
-GroupAssigner::PlanMap::iterator GroupAssigner::RemovePlan(PlanMap::iterator plan,
-                                                           std::optional<Duration> arrival_age) {
-  const auto [member, size, expiry] = plan->second;
-  members_.at(member).RemovePlan(size, arrival_age, loop_.GetTime());
+void GroupAssigner::AddPlan(MemberModel& member, ObjectId object, PlannedTransfer transfer) {
+  const TimePoint now = loop_.GetTime();
+  const auto size = static_cast<double>(transfer.size);
+  const MemberForecast forecast = member.Forecast(summary_.median, now);
+  const double seconds = forecast.receive_backlog + size * forecast.speeds.seconds_per_byte;
+  transfer.expiry = now + tunables_.probation_time + FromSeconds(8 * seconds);
+  transfer.tests_link = paths_.GetFailureCount(transfer.producer) == 0 &&
+                        !view_.IsDegraded(transfer.producer) &&
+                        !IsInDomainOf(member, transfer.producer);
+  member.AddPlan(object, std::move(transfer), now);
+  plans_[object] = member.id();
+  work_.version_count += 1;
+  work_.byte_count += size;
+}
+
+PlannedTransfer GroupAssigner::RemovePlan(ObjectId object) {
+  MemberModel& member = members_.at(plans_.extract(object).mapped());
+  PlannedTransfer transfer = member.link().RemoveTransfer(object, loop_.GetTime());
   work_.version_count -= 1;
-  work_.byte_count -= static_cast<double>(size);
-  return plans_.erase(plan);
+  work_.byte_count -= static_cast<double>(transfer.size);
+  return transfer;
+}
+
+void GroupAssigner::MovePlan(ObjectId object, MemberModel& destination) {
+  PlannedTransfer transfer = RemovePlan(object);
+  ++transfer.move_count;
+  schedule_.MoveName(transfer.name, destination.id());
+  AddPlan(destination, object, std::move(transfer));
 }
 
 void GroupAssigner::RemoveExpiredEntries() {
   for (auto plan = plans_.begin(); plan != plans_.end();) {
-    plan = loop_.HasPassed(plan->second.expiry) ? RemovePlan(plan, std::nullopt) : std::next(plan);
+    const auto [object, member] = *plan++;
+    if (loop_.HasPassed(members_.at(member).link().transfers().at(object).expiry)) {
+      schedule_.RecordArrival(RemovePlan(object).name, object, loop_.GetTime());
+    }
   }
+  schedule_.RemoveExpiredEntries(loop_.GetTime());
+  paths_.RemoveExpiredEntries(loop_.GetTime());
   const Duration lease = 4 * tunables_.GetIdleReportInterval(members_.size());
   for (auto entry = members_.begin(); entry != members_.end();) {
     const MemberModel& member = (entry++)->second;
@@ -194,8 +275,8 @@ std::vector<GroupAssigner::Candidate> GroupAssigner::ListCandidates(std::string_
 
 std::optional<SubscriptionId> GroupAssigner::PlanVersion(const PlanVersionRequest& request) {
   if (const auto plan = plans_.find(request.object); plan != plans_.end()) {
-    if (IsAvailable(members_.at(plan->second.member))) return plan->second.member;
-    RemovePlan(plan, std::nullopt);
+    if (IsAvailable(members_.at(plan->second))) return plan->second;
+    RemovePlan(request.object);
   }
   MemberModel* const owner = request.owner ? FindMember(*request.owner) : nullptr;
   // After this assigner's start, the owner may not have reported yet.
@@ -203,24 +284,49 @@ std::optional<SubscriptionId> GroupAssigner::PlanVersion(const PlanVersionReques
   const auto size = static_cast<double>(request.size);
   typical_size_ += (size - typical_size_) / (typical_size_ == 0 ? 1 : 16);
   RefreshSummary();
-  MemberModel* const member = ChoosePlannedMember(request, owner);
+  MemberModel* const exchanged_owner = FindExchangedOwner(request.name);
+  MemberModel* member =
+      ChoosePlannedMember(request, exchanged_owner != nullptr ? exchanged_owner : owner);
   if (member == nullptr) return std::nullopt;
+  if (owner != nullptr && exchanged_owner == nullptr && member != owner) RecordRelief(*owner);
+  if (member == owner && IsInDomainOf(*owner, request.producer)) {
+    member = ExchangeName(request, *owner);
+  }
 
   const TimePoint now = loop_.GetTime();
   if (member != owner) {
     const auto rate = static_cast<double>(EstimateInitialNameRate(request.size));
-    if (owner != nullptr) RecordRelief(*owner);
     if (owner != nullptr) owner->AdjustLoad(-rate, now);
     member->AdjustLoad(rate, now);
   }
-  member->AddPlan(request.size, summary_.median, now);
-  const double transfer_seconds = member->Forecast(summary_.median, now).receive_backlog;
-  plans_[request.object] = {member->id(), request.size,
-                            now + tunables_.probation_time + FromSeconds(8 * transfer_seconds)};
-  work_.version_count += 1;
-  work_.byte_count += size;
+  TRACE("plan {} m{} from m{} C {:.1f} backlog {:.2f}", request.name.substr(request.name.find('/')), ToInteger(member->description().node) % 1000, owner ? ToInteger(owner->description().node) % 1000 : 0, member->GetReceiveRate() / 1e6, member->Forecast(summary_.median, now).receive_backlog);
+  AddPlan(*member, request.object, {request.name, request.size, request.producer});
+  schedule_.RecordPlan(request, member->id(), now);
   RecordPeakWork();
   return member->id();
+}
+
+MemberModel* GroupAssigner::FindExchangedOwner(std::string_view name) {
+  const std::optional<SubscriptionId> id = schedule_.FindExchangedMember(name);
+  return id && patterns_.FindMatches(name).contains(*id) ? FindMember(*id) : nullptr;
+}
+
+MemberModel* GroupAssigner::ExchangeName(const PlanVersionRequest& request, MemberModel& owner) {
+  const TimePoint now = loop_.GetTime();
+  // Either name might get a slow path, which costs more.
+  if (harmful_share_ >= kMinSystematicShare / 4) return &owner;
+  const auto is_suitable = [&](const MemberModel& member, NodeId producer) {
+    return !IsInDomainOf(member, producer) && !paths_.WasSlow(producer, member.description().node);
+  };
+  const Duration horizon = FromSeconds(PredictEvenSplit(static_cast<double>(request.size)));
+  for (const Candidate& candidate : ListCandidates(request.name)) {
+    if (!is_suitable(*candidate.member, request.producer) || candidate.forecast.is_overdue) continue;
+    const bool is_exchanged =
+        schedule_.ExchangeDueName(request, candidate.member->id(), owner.id(), horizon, now,
+                                  [&](NodeId producer) { return is_suitable(owner, producer); });
+    if (is_exchanged) return candidate.member;
+  }
+  return &owner;
 }
 
 // When a burst begins, the previous one is the only evidence of how much work will follow.
@@ -250,22 +356,52 @@ double GroupAssigner::PredictEvenSplit(double size) const {
                               : 0});
 }
 
+double GroupAssigner::PredictFinish(const Candidate& candidate, NodeId producer,
+                                    double size) const {
+  const double path_seconds =
+      K("KP",1) * size * paths_.GetSecondsPerByte(producer, candidate.member->description().node,
+                                      loop_.GetTime());
+  return std::max(candidate.forecast.PredictFinish(1, size),
+                  path_seconds + candidate.forecast.speeds.service_seconds);
+}
+
+void GroupAssigner::AddUpcomingWork(Candidate& candidate, std::string_view name,
+                                    double even_split) const {
+  const Work work = schedule_.PredictWork(candidate.member->id(), name, FromSeconds(even_split),
+                                          loop_.GetTime());
+  candidate.forecast.AddWork(work.version_count, work.byte_count);
+}
+
 MemberModel* GroupAssigner::ChoosePlannedMember(const PlanVersionRequest& request,
                                                 MemberModel* owner) {
+  const TimePoint now = loop_.GetTime();
   const auto size = static_cast<double>(request.size);
   const double min_gain = ToSeconds(tunables_.min_gain);
+  const double even_split = PredictEvenSplit(size);
+  // A member in the producer's domain receives the object only after its commit.
+  const auto predict_finish = [&](const Candidate& candidate) {
+    const bool is_near = owner != nullptr && IsInDomainOf(*candidate.member, request.producer);
+    return PredictFinish(candidate, request.producer, size) +
+           (is_near ? size * summary_.median.seconds_per_byte / 2 : 0);
+  };
   double max_finish = std::numeric_limits<double>::infinity();
   if (owner != nullptr && IsAvailable(*owner)) {
-    const MemberForecast forecast = owner->Forecast(summary_.median, loop_.GetTime());
-    const double finish = forecast.PredictFinish(1, size);
-    if (finish <= tunables_.lateness_factor * PredictEvenSplit(size)) return owner;
+    Candidate candidate{owner, owner->Forecast(summary_.median, now)};
+    AddUpcomingWork(candidate, request.name, even_split);
+    const double finish = PredictFinish(candidate, request.producer, size);
+    // A put that has waited for the member's link is late already.
+    const bool has_waited =
+        schedule_.HasWaited(request.name, now) &&
+        !paths_.WasSlow(request.producer, owner->description().node);
+    const double lateness_factor =
+        has_waited ? 1 : tunables_.lateness_factor * std::exp(K("KL",1) * summary_.median.receive_noise);
+    TRACE("  owner finish {:.2f} even {:.2f} waited {}", finish, even_split, lateness_factor == 1);
+    if (finish <= lateness_factor * even_split) return owner;
     const double median_cost = MemberForecast{summary_.median}.GetCost(size);
-    max_finish = finish - std::max(min_gain, median_cost / 2);
+    max_finish = predict_finish(candidate) - std::max(min_gain, median_cost / 2);
   }
   std::vector<Candidate> candidates = ListCandidates(request.name);
-  const auto predict_finish = [&](const Candidate& candidate) {
-    return candidate.forecast.PredictFinish(1, size);
-  };
+  for (Candidate& candidate : candidates) AddUpcomingWork(candidate, request.name, even_split);
   std::erase_if(candidates, [&](const Candidate& candidate) {
     return predict_finish(candidate) > max_finish ||
            (owner != nullptr && candidate.forecast.is_overdue);
@@ -273,9 +409,9 @@ MemberModel* GroupAssigner::ChoosePlannedMember(const PlanVersionRequest& reques
   if (candidates.empty()) return owner;
 
   // Among those that finish about equally early, prefer few names, and then another domain than the
-  // producer's, where the delivered copy is also the replica. For a late version, the domain comes
-  // first.
+  // producer's, where the delivered copy is also the replica.
   const Candidate earliest = std::ranges::min(candidates, {}, predict_finish);
+  if (owner != nullptr) return earliest.member;
   max_finish = predict_finish(earliest) + std::max(min_gain, earliest.forecast.GetCost(size) / 2);
   std::erase_if(candidates,
                 [&](const Candidate& other) { return predict_finish(other) > max_finish; });
@@ -285,8 +421,7 @@ MemberModel* GroupAssigner::ChoosePlannedMember(const PlanVersionRequest& reques
   return std::ranges::min(candidates, {},
                           [&](const Candidate& other) {
                             const bool is_near = IsInDomainOf(*other.member, request.producer);
-                            return std::tuple(is_near && owner != nullptr,
-                                              get_load(other) > max_load, is_near,
+                            return std::tuple(get_load(other) > max_load, is_near,
                                               predict_finish(other));
                           })
       .member;
@@ -296,6 +431,100 @@ void GroupAssigner::RecordRelief(MemberModel& member) {
   constexpr double kMaxFairShare = 1.125;
   member.RecordRelief(member.GetRelativeLoad() <= kMaxFairShare * summary_.mean_load,
                       loop_.GetTime());
+}
+
+void GroupAssigner::MoveLateTransfers(MemberModel& source, std::vector<NameMove>& moves) {
+  // Below this share of the link's capacity, the paths may be the limit, and then a transfer gains
+  // nothing when another one leaves.
+  constexpr double kMinLinkBoundShare = 1.0 / 3;
+  const TimePoint now = loop_.GetTime();
+  ReceiveLink& link = source.link();
+  const Duration min_time =
+      std::max(tunables_.min_measurement_time,
+               FromSeconds(typical_size_ * link.reference_seconds_per_byte()));
+  std::vector<std::pair<uint64_t, ObjectId>> late_objects;
+  std::set<NodeId> producers;
+  double missing_bytes = 0;
+  for (const auto& [object, transfer] :
+       link.transfers() | std::views::take(kMaxExpectedObjectCount)) {
+    if (!transfer.is_running || now < transfer.start_time + min_time) continue;
+    producers.insert(transfer.producer);
+    late_objects.emplace_back(transfer.GetMissingBytes(), object);
+    missing_bytes += static_cast<double>(transfer.GetMissingBytes());
+  }
+  std::ranges::sort(late_objects, std::greater());
+  const bool is_link_lagging = now >= link.on_pace_time() + min_time;
+  const double rate = link.GetLaggingRate(now);
+  const bool is_link_slow =
+      kMinLinkBoundShare * link.GetSecondsPerByte() > link.reference_seconds_per_byte();
+  const bool is_link_bound = rate * link.reference_seconds_per_byte() >= kMinLinkBoundShare;
+  for (const auto& [byte_count, object] :
+       late_objects | std::views::take(kMaxComparisonsPerReport / kMaxCandidateCount)) {
+    const PlannedTransfer& transfer = link.transfers().at(object);
+    double remaining_seconds = link.PredictOverdueRemainder(transfer, now);
+    if (is_link_lagging) {
+      const auto equal_share_bytes = static_cast<double>(byte_count * late_objects.size());
+      remaining_seconds =
+          std::max(remaining_seconds, (is_link_bound ? missing_bytes : equal_share_bytes) / rate);
+    }
+    // A put starts again from its producer, which may be the cause unless another one's lags too,
+    // or the link has shown no better rate.
+    const bool can_restart = is_link_lagging && (producers.size() > 1 || is_link_slow) &&
+                             transfer.received_bytes < transfer.size / 4 &&
+                             !view_.IsDegraded(transfer.producer);
+    if (remaining_seconds == 0 || !(transfer.is_committed || can_restart)) continue;
+    MemberModel* const destination = ChooseTransferDestination(source, transfer, remaining_seconds);
+    if (destination) TRACE("late {} m{} rx {:.2f} left {:.2f} committed {} -> m{}", transfer.name.substr(transfer.name.find('/')), ToInteger(source.description().node) % 1000, transfer.received_bytes / 1e6, remaining_seconds, transfer.is_committed, destination ? ToInteger(destination->description().node) % 1000 : 0);
+    if (destination == nullptr) continue;
+    const TransferTime time = link.MeasureTransfer(object, remaining_seconds, now);
+    paths_.RecordSlowTransfer(time.producer, source.description().node, object,
+                              time.seconds / static_cast<double>(time.size), /*is_certain=*/true,
+                              now);
+    moves.push_back({transfer.name, destination->id(), /*includes_backlog=*/true, object});
+    RecordRelief(source);
+    MovePlan(object, *destination);
+    missing_bytes -= static_cast<double>(byte_count);
+  }
+}
+
+MemberModel* GroupAssigner::ChooseTransferDestination(MemberModel& source,
+                                                      const PlannedTransfer& transfer,
+                                                      double remaining_seconds) {
+  constexpr uint32_t kMaxMoveCount = 2;
+  const TimePoint now = loop_.GetTime();
+  if (transfer.move_count >= kMaxMoveCount) return nullptr;
+  const auto size = static_cast<double>(transfer.size);
+  const double even_split = PredictEvenSplit(size);
+  // The received bytes may have to pass the same bottleneck again.
+  const double discarded_seconds = ToSeconds(now - transfer.start_time) * static_cast<double>(transfer.received_bytes) / size;
+  const double source_finish =
+      remaining_seconds - discarded_seconds + source.Forecast(summary_.median, now).speeds.service_seconds;
+  const double margin = tunables_.min_transfer_speedup * summary_.median.GetNoiseFactor() - 1;
+  MemberModel* destination = nullptr;
+  double min_finish = std::numeric_limits<double>::infinity();
+  for (Candidate& candidate : ListCandidates(transfer.name)) {
+    const bool is_near = IsInDomainOf(*candidate.member, transfer.producer);
+    // If every link lags, the cause is not the member.
+    if (candidate.member == &source || candidate.forecast.is_overdue ||
+        !candidate.member->link().IsOnPaceSince(
+ std::min(source.link().on_pace_time(), now - tunables_.min_measurement_time)) ||
+        (is_near && !transfer.is_committed)) {
+      continue;
+    }
+    const double transfer_seconds = size * candidate.forecast.speeds.seconds_per_byte;
+    const double min_gain = margin * (candidate.forecast.receive_backlog + transfer_seconds) +
+                            2 * ToSeconds(tunables_.min_gain);
+    if (PredictFinish(candidate, transfer.producer, size) + min_gain > source_finish) continue;
+    // The name follows, so its later versions matter too.
+    AddUpcomingWork(candidate, transfer.name, even_split);
+    const double finish =
+        PredictFinish(candidate, transfer.producer, size) + (is_near ? transfer_seconds / 2 : 0);
+    if (finish < min_finish) {
+      destination = candidate.member;
+      min_finish = finish;
+    }
+  }
+  return destination;
 }
 
 void GroupAssigner::MoveBacklog(MemberModel& source, const std::vector<BacklogOffer>& offers,
@@ -308,9 +537,13 @@ void GroupAssigner::MoveBacklog(MemberModel& source, const std::vector<BacklogOf
   size_t comparison_count = 0;
   for (const BacklogOffer& offer : offers) {
     if (comparison_count > kMaxComparisonsPerReport) return;
+    // MoveLateTransfers knows better when a running transfer will end.
+    const auto transfer = source.link().transfers().find(offer.first_object);
+    const bool is_planned = transfer != source.link().transfers().end();
+    const bool is_missing = offer.is_missing && !(is_planned && transfer->second.is_running);
     const double version_count = std::max(static_cast<double>(offer.version_count), 1.0);
     double source_finish = forecast.compute_backlog;
-    if (offer.is_missing) {
+    if (is_missing) {
       source_finish =
           std::max(source_finish, std::max(forecast.receive_backlog, ToSeconds(offer.wait_time)) +
                                       forecast.speeds.service_seconds);
@@ -339,7 +572,10 @@ void GroupAssigner::MoveBacklog(MemberModel& source, const std::vector<BacklogOf
     }
     if (destination == nullptr) continue;
     moves.push_back({offer.name, destination->id(), /*includes_backlog=*/true});
+    TRACE("backlog {} m{} -> m{} missing {}", offer.name.substr(offer.name.find('/')), ToInteger(source.description().node) % 1000, ToInteger(destination->description().node) % 1000, offer.is_missing);
     RecordRelief(source);
+    schedule_.MoveName(offer.name, destination->id());
+    if (is_planned) MovePlan(offer.first_object, *destination);
     // Its next report is the first that can show the versions.
     destination->ExpectWorkUntil(now + FromSeconds(min_finish) +
                                  tunables_.GetReportInterval(members_.size()));
@@ -379,7 +615,7 @@ void GroupAssigner::MoveNames(MemberModel& source, const std::vector<NameOffer>&
     comparison_count += candidates.size();
     // Plans correct smaller differences, from the finish times that these loads only stand for.
     // During a burst, the loads and weights are in flux.
-    const double max_load = source.GetRelativeLoad() * (is_receiving ? 0 : max_planned_load_ratio);
+    const double max_load = source.GetRelativeLoad() * (is_receiving || schedule_.IsPeriodic(offer.name, now) ? 0 : max_planned_load_ratio);
     std::erase_if(candidates, [&](const Candidate& candidate) {
       return candidate.member->IsOnProbation(now) || candidate.forecast.is_overdue ||
              (candidate.member->HasRecentPlan(now) &&
@@ -392,7 +628,9 @@ void GroupAssigner::MoveNames(MemberModel& source, const std::vector<NameOffer>&
            const bool is_near = IsInDomainOf(*candidate.member, offer.producer);
            return candidate.member->GetRelativeLoad(rate * (is_near ? 1.5 : 1));
          }).member;
+    TRACE("name {} m{} -> m{}", offer.name.substr(offer.name.find('/')), ToInteger(source.description().node) % 1000, ToInteger(destination.description().node) % 1000);
     moves.push_back({offer.name, destination.id()});
+    schedule_.MoveName(offer.name, destination.id());
     source.AdjustLoad(-rate, now);
     destination.AdjustLoad(rate, now);
   }

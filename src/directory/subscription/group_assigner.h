@@ -10,12 +10,15 @@
 #include "cluster/cluster_view.h"
 #include "directory/subscription/member_model.h"
 #include "directory/subscription/pattern_index.h"
+#include "directory/subscription/put_schedule.h"
+#include "directory/subscription/slow_paths.h"
 
 namespace rostrum {
 
-// Balances one group, from the reports of its members' nodes. It has three rules:
+// Balances one group, from the reports of its members' nodes. It has four rules:
 //  - A put that asks stays with its name's owner, unless that would finish well after an even
-//  split.
+//    split.
+//  - A version whose transfer lags goes to a member that would receive it much sooner.
 //  - Queued versions go to a member that would finish them clearly sooner.
 //  - Future versions of a name go to another member if that makes the weighted loads more even.
 //
@@ -44,17 +47,7 @@ class GroupAssigner {
   std::vector<std::string> ListProblems();
 
  private:
-  struct Plan {
-    SubscriptionId member{};
-    uint64_t size = 0;
-    TimePoint expiry;
-  };
-  using PlanMap = std::map<ObjectId, Plan>;
-
-  struct Work {
-    double version_count = 0;
-    double byte_count = 0;  // Of the planned versions that have not arrived.
-  };
+  using Work = PutSchedule::Work;
 
   // Computed over all members, at most once per report interval.
   struct Summary {
@@ -74,8 +67,10 @@ class GroupAssigner {
 
   MemberModel* FindMember(SubscriptionId id);
   void EraseMember(SubscriptionId id);
-  // `arrival_age` has a value if the object has reached the planned member.
-  PlanMap::iterator RemovePlan(PlanMap::iterator plan, std::optional<Duration> arrival_age);
+  void AddPlan(MemberModel& member, ObjectId object, PlannedTransfer transfer);
+  PlannedTransfer RemovePlan(ObjectId object);
+  void RecordProgress(MemberModel& member, const ReportMemberRequest& report);
+  void RecordTransferTime(const MemberModel& member, const TransferTime& time);
   // An unavailable member gets a name only if no other matches it.
   bool IsAvailable(const MemberModel& member) const;
   bool IsInDomainOf(const MemberModel& member, NodeId producer) const;
@@ -86,9 +81,23 @@ class GroupAssigner {
   void RecordPeakWork();
   // Returns when the last version of a burst would finish if the members shared it ideally.
   double PredictEvenSplit(double size) const;
+  // Returns when `candidate` would finish a version of `size` that it receives from `producer`.
+  double PredictFinish(const Candidate& candidate, NodeId producer, double size) const;
+  // Adds the puts of the candidate's other names that will compete with a version of `name`.
+  void AddUpcomingWork(Candidate& candidate, std::string_view name, double even_split) const;
   MemberModel* ChoosePlannedMember(const PlanVersionRequest& request, MemberModel* owner);
+  // Returns null unless ExchangeName has given `name` to another member.
+  MemberModel* FindExchangedOwner(std::string_view name);
+  // A member in the producer's domain takes a second transfer. Returns another member if that has a
+  // name that `owner` can take in exchange, and otherwise `owner`.
+  MemberModel* ExchangeName(const PlanVersionRequest& request, MemberModel& owner);
   void RecordRelief(MemberModel& member);
 
+  void MoveLateTransfers(MemberModel& source, std::vector<NameMove>& moves);
+  // Returns null unless another member would do much better than `remaining_seconds`.
+  MemberModel* ChooseTransferDestination(MemberModel& source, const PlannedTransfer& transfer,
+                                         double remaining_seconds);
+  void MovePlan(ObjectId object, MemberModel& destination);
   void MoveBacklog(MemberModel& source, const std::vector<BacklogOffer>& offers,
                    std::vector<NameMove>& moves);
   double GetRequiredGain(const BacklogOffer& offer, const MemberForecast& destination,
@@ -103,11 +112,14 @@ class GroupAssigner {
   std::map<SubscriptionId, MemberModel> members_;
   std::set<SubscriptionId> evicted_members_;
   PatternIndex patterns_;
-  PlanMap plans_;
+  std::map<ObjectId, SubscriptionId> plans_;
+  PutSchedule schedule_;
+  SlowPaths paths_{tunables_};
   Summary summary_;
+  double harmful_share_ = 0;  // Of the recent transfers, those whose slow path delayed their name.
   uint64_t completion_count_ = 0;
   double typical_size_ = 0;  // Of the planned versions.
-  Work work_;
+  Work work_;  // The bytes are those of the planned versions.
   std::array<Work, 2> peak_work_;  // In the current and the previous period with plans.
   TimePoint peak_period_end_;
 };

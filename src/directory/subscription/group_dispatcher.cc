@@ -255,7 +255,8 @@ std::optional<NodeId> GroupDispatcher::FindConsumer(const FindConsumersRequest& 
   }
   if (member == nullptr) return std::nullopt;
   if (request.object != ObjectId{}) {
-    plans_[request.object] = {member->subscriber.spec().id, loop_.MakeDeadline(kPlanLifetime)};
+    plans_[request.object] = {member->subscriber.spec().id, request.producer, loop_.MakeDeadline(kPlanLifetime)};
+    if (advised_member) member->subscriber.AnnouncePlan();
   }
   return member->subscriber.node();
 }
@@ -365,28 +366,50 @@ void GroupDispatcher::OnNameReleased(std::string_view name) {
   if (entry->second.owner->has_ended) ReleaseFromEndedOwner(*entry);
 }
 
-void GroupDispatcher::OnNameChanged(const Subscriber& subscriber, const NameChange& change) {
+std::optional<NodeId> GroupDispatcher::OnNameChanged(const Subscriber& subscriber,
+                                                     const NameChange& change) {
   Entry* entry = FindEntry(change.name);
-  if (entry == nullptr) return;
+  if (entry == nullptr || entry->second.owner == nullptr) return std::nullopt;
   auto& [name, assignment] = *entry;
-  if (assignment.owner == nullptr || &assignment.owner->subscriber != &subscriber) return;
-  switch (change.kind) {
-    case NameChangeKind::kRetarget:
-      if (Member* member = FindEligibleMember(change.member, name);
-          member != nullptr && assignment.target == assignment.owner) {
-        SetTarget(assignment, member, assignment.rate);
-      }
-      break;
-    case NameChangeKind::kReturn:
-      MoveReturnedEvents(*entry, change);
-      break;
-    case NameChangeKind::kKeep:
-      if (assignment.handovers.empty()) return;
-      assignment.handovers.clear();
-      assignment.kept_deadline = loop_.MakeDeadline(change.keep_time);
-      break;
+  if (change.kind == NameChangeKind::kReplan) return ReplanVersion(*entry, subscriber, change);
+  if (&assignment.owner->subscriber != &subscriber) return std::nullopt;
+  if (change.kind == NameChangeKind::kReturn) {
+    MoveReturnedEvents(*entry, change);
+  } else if (change.kind == NameChangeKind::kKeep) {
+    if (assignment.handovers.empty()) return std::nullopt;
+    assignment.handovers.clear();
+    assignment.kept_deadline = loop_.MakeDeadline(change.keep_time);
+  } else if (Member* member = FindEligibleMember(change.member, name);
+             member != nullptr && assignment.target == assignment.owner) {
+    SetTarget(assignment, member, assignment.rate);
   }
   AdvanceHandovers(*entry);
+  return std::nullopt;
+}
+
+// The version has not committed, or waits for another member's acknowledgements.
+std::optional<NodeId> GroupDispatcher::ReplanVersion(Entry& entry, const Subscriber& subscriber,
+                                                     const NameChange& change) {
+  auto& [name, assignment] = entry;
+  Member* const member = FindEligibleMember(change.member, name);
+  if (member == nullptr || IsKept(assignment)) return std::nullopt;
+  std::optional<NodeId> producer;
+  if (const auto plan = plans_.find(change.object); plan != plans_.end()) {
+    if (plan->second.member != subscriber.spec().id) return std::nullopt;
+    plan->second.member = member->subscriber.spec().id;
+    producer = plan->second.producer;
+  }
+  for (Handover& handover : assignment.handovers) {
+    if (&handover.member->subscriber != &subscriber) continue;
+    auto event = source_.FindNextEvent(name, group_, handover.first_version - 1);
+    if (!event || !event->record || event->record->object.id != change.object) continue;
+    handover.member = member;
+    member->subscriber.AnnounceVersion(std::move(*event->record));
+  }
+  if (&assignment.target->subscriber == &subscriber) SetTarget(assignment, member, assignment.rate);
+  member->subscriber.AnnouncePlan();
+  AdvanceHandovers(entry);
+  return producer;
 }
 
 void GroupDispatcher::MoveReturnedEvents(Entry& entry, const NameChange& change) {

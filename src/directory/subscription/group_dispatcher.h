@@ -55,7 +55,8 @@ class GroupDispatcher {
   void OnBacklogChanged(std::string_view name);
   // A member's node has discarded its queued events of `name`.
   void OnNameReleased(std::string_view name);
-  void OnNameChanged(const Subscriber& subscriber, const NameChange& change);
+  // Returns the producer of a put whose consumer has changed.
+  std::optional<NodeId> OnNameChanged(const Subscriber& subscriber, const NameChange& change);
   // The member keeps each name only until what its client has received is acknowledged.
   void OnMemberEnded(const Subscriber& subscriber);
   // Checks the assignment of every name that `subscriber` matches.
@@ -118,6 +119,7 @@ class GroupDispatcher {
 
   struct Plan {
     SubscriptionId member{};  // It may leave and return meanwhile, as after a false suspicion.
+    NodeId producer{};
     TimePoint expiry;
   };
 
@@ -172,6 +174,8 @@ class GroupDispatcher {
   }
   // Gives the versions from `first_version` to `member`, which starts to fetch the first one.
   void AddHandover(Entry& entry, Version first_version, Member& member);
+  std::optional<NodeId> ReplanVersion(Entry& entry, const Subscriber& subscriber,
+                                      const NameChange& change);
   void MoveReturnedEvents(Entry& entry, const NameChange& change);
   // True if the owner may still receive or acknowledge a version below `end_version`.
   bool HasUnfinishedVersions(const Entry& entry, Version end_version) const;

@@ -18,6 +18,11 @@ struct GroupTunables {
   Duration report_interval_per_member = std::chrono::microseconds(100);
   Duration idle_report_interval = std::chrono::seconds(1);
   Duration averaging_time = std::chrono::seconds(5);  // Of service times and receive rates.
+  Duration progress_interval = std::chrono::milliseconds(80);  // While objects are on their way.
+  // A receive rate over less than this time is no evidence.
+  Duration min_measurement_time = std::chrono::milliseconds(240);
+  // A running transfer moves to a member that would receive it this many times sooner.
+  double min_transfer_speedup = 1.5;
 
   // A put leaves its name's owner if that would finish after this multiple of an even split.
   double lateness_factor = 1.2;
@@ -47,9 +52,9 @@ struct GroupTunables {
   Status Validate() const {
     const Duration min_duration = std::min(
         {min_report_interval, report_interval_per_member, idle_report_interval, averaging_time,
-         min_gain, plan_timeout, min_queue_time, probation_time, max_handover_wait});
+         progress_interval, min_measurement_time, min_gain, plan_timeout, min_queue_time, probation_time, max_handover_wait});
     if (min_duration > Duration::zero() && max_queue_time >= min_queue_time &&
-        lateness_factor >= 1 && overdue_factor >= 1) {
+        lateness_factor >= 1 && overdue_factor >= 1 && min_transfer_speedup >= 1) {
       return {};
     }
     return {ErrorCode::kInvalidArgument,

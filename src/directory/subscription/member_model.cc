@@ -39,12 +39,12 @@ void MemberModel::SetState(const MemberState& state, uint64_t group_completion_c
 }
 
 void MemberModel::ForgetOutdatedSpeeds(uint64_t min_group_completion_count, TimePoint now) {
-  if (state_.busy_time || plan_count_ > 0 || now < completion_time_ + tunables_.probation_time ||
+  if (state_.busy_time || !link_.transfers().empty() || now < completion_time_ + tunables_.probation_time ||
       group_completion_count_ >= min_group_completion_count) {
     return;
   }
   has_current_speeds_ = false;
-  receive_meter_.ForgetSamples();
+  link_.ForgetCapacity();
 }
 
 void MemberModel::UpdateWeight(const MemberSpeeds& median, double typical_size, TimePoint now) {
@@ -66,61 +66,14 @@ void MemberModel::UpdateWeight(const MemberSpeeds& median, double typical_size, 
   if (is_significant(weight / weight_)) weight_ = static_cast<uint32_t>(weight);
 }
 
-void MemberModel::RestoreReceiveRate(ByteRate rate, TimePoint now) {
-  receive_meter_.RecordSample(static_cast<double>(rate), std::chrono::seconds(1), now);
-}
-
 ByteRate MemberModel::GetReceiveRate() const {
-  const double seconds_per_byte = receive_meter_.GetSecondsPerUnit();
+  const double seconds_per_byte = link_.GetSecondsPerByte();
   return seconds_per_byte > 0 ? static_cast<ByteRate>(1 / seconds_per_byte) : 0;
 }
 
-void MemberModel::AddPlan(uint64_t size, const MemberSpeeds& median, TimePoint now) {
-  const MemberForecast forecast = Forecast(median, now);
-  if (forecast.is_receive_overdue)
-    receive_sample_.min_seconds_per_byte = forecast.speeds.seconds_per_byte;
-  const double expected_seconds =
-      static_cast<double>(planned_bytes_) * receive_meter_.GetSecondsPerUnit();
-  if (receive_sample_.arrival_count == 0 && receive_sample_.late_bytes == 0 &&
-      expected_seconds > 0 && ToSeconds(receive_meter_.GetPendingTime(now)) > expected_seconds) {
-    receive_sample_.late_bytes = planned_bytes_;
-  }
-  planned_bytes_ += size;
-  receive_sample_.max_plan_count = std::max(receive_sample_.max_plan_count, ++plan_count_);
-  receive_meter_.SetBusy(true, now);
+void MemberModel::AddPlan(ObjectId object, PlannedTransfer transfer, TimePoint now) {
+  link_.AddTransfer(object, std::move(transfer), now);
   plan_time_ = now;
-}
-
-void MemberModel::RemovePlan(uint64_t size, std::optional<Duration> arrival_age, TimePoint now) {
-  constexpr double kMinChangeFactor = 2;
-  constexpr double kNoiseSampleWeight = 0.25;
-  planned_bytes_ -= size;
-  --plan_count_;
-  receive_meter_.SetBusy(plan_count_ > 0, now);
-  ReceiveSample& sample = receive_sample_;
-  if (arrival_age) {
-    sample.arrived_bytes += size;
-    ++sample.arrival_count;
-    sample.late_bytes = 0;
-  }
-  if (plan_count_ > 0 && sample.arrival_count < sample.max_plan_count) return;
-  if (sample.arrived_bytes > 0) {
-    const auto byte_count = static_cast<double>(sample.arrived_bytes);
-    const Duration pending_time = receive_meter_.GetPendingTime(now);
-    const Duration time =
-        std::max(pending_time - arrival_age.value_or(Duration()), pending_time / 64);
-    const double expected_seconds = byte_count * receive_meter_.GetSecondsPerUnit();
-    if (expected_seconds > 0 && time > Duration::zero()) {
-      const double deviation = std::abs(std::log(ToSeconds(time) / expected_seconds));
-      receive_noise_ += kNoiseSampleWeight * (deviation - receive_noise_);
-    }
-    if (ToSeconds(time) > kMinChangeFactor * expected_seconds + 2 * ToSeconds(tunables_.min_gain)) {
-      receive_meter_.ForgetSamples();  // The link has changed.
-    }
-    receive_meter_.RecordSample(byte_count, time, now);
-  }
-  receive_meter_.DiscardPendingTime(now);
-  sample = {.max_plan_count = plan_count_};
 }
 
 void MemberModel::AdjustLoad(double rate, TimePoint now) {
@@ -135,7 +88,7 @@ void MemberModel::RecordRelief(bool had_fair_share, TimePoint now) {
 
 MemberSpeeds MemberModel::GetOwnSpeeds() const {
   return {has_current_speeds_ ? ToSeconds(state_.service_time) : 0,
-          receive_meter_.GetSecondsPerUnit(), ToSeconds(state_.min_hold_time), receive_noise_};
+          link_.GetSecondsPerByte(), ToSeconds(state_.min_hold_time), link_.noise()};
 }
 
 MemberForecast MemberModel::Forecast(const MemberSpeeds& median, TimePoint now) const {
@@ -143,7 +96,10 @@ MemberForecast MemberModel::Forecast(const MemberSpeeds& median, TimePoint now) 
   auto& [service_seconds, seconds_per_byte, hold_seconds, receive_noise] = forecast.speeds;
   if (hold_seconds == 0) hold_seconds = median.hold_seconds;
   if (service_seconds == 0) service_seconds = median.service_seconds;
-  const double noise_factor = median.GetNoiseFactor();
+  // The first samples include the start of the connections.
+  constexpr double kFirstSampleError = 0.25;
+  const double noise_factor = std::max(median.GetNoiseFactor(),
+      1 + kFirstSampleError / std::pow(std::max(static_cast<double>(link_.sample_count()), 1.0), 2));
   if (seconds_per_byte == 0) {
     seconds_per_byte = median.seconds_per_byte;
   } else if (median.seconds_per_byte > 0) {
@@ -159,8 +115,9 @@ MemberForecast MemberModel::Forecast(const MemberSpeeds& median, TimePoint now) 
   if (busy_seconds > hold_seconds) service_seconds = std::max(service_seconds, 0.75 * busy_seconds);
   if (state_.busy_time)
     forecast.current_remainder = PredictRemainder(service_seconds, busy_seconds);
+  const uint64_t plan_count = link_.transfers().size();
   const uint64_t waiting_count =
-      state_.queued_count + plan_count_ + std::max<uint64_t>(state_.held_count, 1) - 1;
+      state_.queued_count + plan_count + std::max<uint64_t>(state_.held_count, 1) - 1;
   forecast.compute_backlog =
       forecast.current_remainder + static_cast<double>(waiting_count) * service_seconds;
   // In a thread pool, only the time for which versions are held shows whether they wait.
@@ -169,28 +126,11 @@ MemberForecast MemberModel::Forecast(const MemberSpeeds& median, TimePoint now) 
     forecast.has_spare_threads = age_seconds <= tunables_.lateness_factor * hold_seconds;
     forecast.compute_backlog =
         std::max(age_seconds - tunables_.lateness_factor * hold_seconds, 0.0) +
-        static_cast<double>(state_.queued_count + plan_count_) * service_seconds;
+        static_cast<double>(state_.queued_count + plan_count) * service_seconds;
   }
   forecast.compute_backlog =
       std::max(forecast.compute_backlog, ToSeconds(GetRemainingTime(now, expected_finish_time_)));
-  if (plan_count_ > 0) {
-    // Transfers that are overdue are expected to take half as long again.
-    constexpr double kOverdueExtension = 1.5;
-    const double pending_seconds = ToSeconds(receive_meter_.GetPendingTime(now));
-    const auto byte_count = static_cast<double>(planned_bytes_ + receive_sample_.arrived_bytes);
-    seconds_per_byte = std::max(seconds_per_byte, receive_sample_.min_seconds_per_byte);
-    // Each burst would otherwise extend the time allowed for transfers that never end.
-    const double due_bytes = receive_sample_.late_bytes > 0
-                                 ? static_cast<double>(receive_sample_.late_bytes)
-                                 : byte_count;
-    forecast.is_receive_overdue =
-        pending_seconds > noise_factor * tunables_.lateness_factor * due_bytes * seconds_per_byte +
-                              2 * ToSeconds(tunables_.min_gain);
-    if (forecast.is_receive_overdue)
-      seconds_per_byte = kOverdueExtension * pending_seconds / due_bytes;
-    forecast.receive_backlog = std::max(byte_count * seconds_per_byte - pending_seconds,
-                                        static_cast<double>(planned_bytes_) * seconds_per_byte / 4);
-  }
+  forecast.receive_backlog = static_cast<double>(link_.missing_bytes()) * seconds_per_byte;
   forecast.is_idle =
       state_.is_waiting && state_.held_count + waiting_count == 0 && now >= expected_finish_time_;
   return forecast;

@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
-#include "directory/subscription/completion_meter.h"
 #include "directory/subscription/group_tunables.h"
+#include "directory/subscription/receive_link.h"
 #include "protocol/group_messages.h"
 
 namespace rostrum {
@@ -42,6 +42,10 @@ struct MemberForecast {
                         version_count * speeds.service_seconds,
                     last_arrival + speeds.service_seconds);
   }
+  void AddWork(double version_count, double byte_count) {
+    compute_backlog += version_count * speeds.service_seconds;
+    receive_backlog += byte_count * speeds.seconds_per_byte;
+  }
   // Returns the time that one version of `size` takes from the member's bottleneck.
   double GetCost(double size) const {
     return std::max(speeds.service_seconds, size * speeds.seconds_per_byte);
@@ -51,7 +55,6 @@ struct MemberForecast {
   double current_remainder = 0;  // Of the version in progress.
   double compute_backlog = 0;    // Of all its versions, the planned ones included.
   double receive_backlog = 0;
-  bool is_receive_overdue = false;
   bool is_idle = false;  // It waits in a poll, and has no work.
   // It processes several versions at once and none waits, so it may be faster than it has shown.
   bool has_spare_threads = false;
@@ -67,7 +70,7 @@ class MemberModel {
         attempt_(attempt),
         description_(std::move(description)),
         tunables_(tunables),
-        receive_meter_(tunables.averaging_time) {}
+        link_(tunables) {}
 
   SubscriptionId id() const { return id_; }
   uint32_t attempt() const { return attempt_; }
@@ -75,6 +78,7 @@ class MemberModel {
   const MemberState& state() const { return state_; }
   TimePoint report_time() const { return report_time_; }
   uint32_t weight() const { return weight_; }
+  ReceiveLink& link() { return link_; }
 
   // `group_completion_count` counts the versions that all members have completed.
   void SetState(const MemberState& state, uint64_t group_completion_count, TimePoint now);
@@ -84,13 +88,11 @@ class MemberModel {
   void UpdateWeight(const MemberSpeeds& median, double typical_size, TimePoint now);
   void MinimizeWeight() { weight_ = 1; }
 
-  void RestoreReceiveRate(ByteRate rate, TimePoint now);
   ByteRate GetReceiveRate() const;
   bool HasRecentPlan(TimePoint now) const {
     return plan_time_ && now < *plan_time_ + tunables_.probation_time;
   }
-  void AddPlan(uint64_t size, const MemberSpeeds& median, TimePoint now);
-  void RemovePlan(uint64_t size, std::optional<Duration> arrival_age, TimePoint now);
+  void AddPlan(ObjectId object, PlannedTransfer transfer, TimePoint now);
   // Counts versions that are on their way from another member.
   void ExpectWorkUntil(TimePoint finish_time) { expected_finish_time_ = finish_time; }
   // Counts a change of its names that its reports do not show yet.
@@ -124,21 +126,7 @@ class MemberModel {
   TimePoint report_time_;
   uint32_t weight_ = kDefaultMemberWeight;
 
-  CompletionMeter receive_meter_;  // Busy from a plan until its object has arrived.
-  uint64_t planned_bytes_ = 0;
-  uint64_t plan_count_ = 0;
-  // Concurrent transfers share the link and end together, so one sample covers as many arrivals as
-  // there have been plans at once.
-  struct ReceiveSample {
-    uint64_t arrived_bytes = 0;
-    uint64_t arrival_count = 0;
-    uint64_t max_plan_count = 0;
-    double min_seconds_per_byte = 0;  // Set once it has taken much longer than expected.
-    // The planned bytes that were due, with no arrival, when a further plan was added.
-    uint64_t late_bytes = 0;
-  };
-  ReceiveSample receive_sample_;
-  double receive_noise_ = 0;
+  ReceiveLink link_;
   std::optional<TimePoint> plan_time_;
   TimePoint expected_finish_time_;
   double load_adjustment_ = 0;

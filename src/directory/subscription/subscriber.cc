@@ -189,6 +189,11 @@ void Subscriber::AnnounceVersion(VersionRecord record) {
   NotifyChange();
 }
 
+void Subscriber::AnnouncePlan() {
+  has_new_plan_ = true;
+  NotifyChange();
+}
+
 void Subscriber::RemoveDeletedPattern(const std::string& pattern) {
   has_deleted_pattern_ = true;
   patterns_.RemovePattern(pattern, spec_.id);
@@ -351,6 +356,7 @@ bool Subscriber::CollectNotices(EventBatch& batch) {
     batch.withheld_names.insert(pending_withholdings_.extract(pending_withholdings_.begin()));
   }
   batch.upcoming_versions = std::exchange(pending_announcements_, {});
+  batch.has_new_plan = std::exchange(has_new_plan_, false);
   return pending_acks_.empty();
 }
 
@@ -454,7 +460,7 @@ bool Subscriber::HasUpdate(const EventBatch& batch) const {
          batch.progress != last_summary_.progress ||
          batch.holds_unacknowledged != last_summary_.holds_unacknowledged ||
          !batch.acknowledgements.empty() || !batch.withheld_names.empty() ||
-         !batch.held_events.empty() || batch.change_count != last_summary_.change_count ||
+         !batch.held_events.empty() || batch.has_new_plan || batch.change_count != last_summary_.change_count ||
          IsSignificantChange(last_summary_.shard_load, batch.shard_load, batch.shard_load);
 }
 

@@ -87,10 +87,11 @@ class Subscriber {
   void RequestRelease(std::string_view name, Version max_position);
   // True if the node has been sent an event of `name` since it last released the name.
   bool HasClaim(std::string_view name) const;
-  // These three add to the next batch.
+  // These four add to the next batch.
   void ReportAcknowledgement(AckNotice notice);
   void ReportWithholding(std::string_view name, bool is_withheld);
   void AnnounceVersion(VersionRecord record);
+  void AnnouncePlan();
 
   // Outside a group: reports the undelivered versions of `pattern` as retired, and then ignores it.
   void RemoveDeletedPattern(const std::string& pattern);
@@ -192,6 +193,7 @@ class Subscriber {
   std::deque<AckNotice> pending_acks_;
   std::map<std::string, bool> pending_withholdings_;
   std::vector<VersionRecord> pending_announcements_;
+  bool has_new_plan_ = false;
   uint64_t change_count_ = 0;
 
   FetchEventsRequest last_request_;

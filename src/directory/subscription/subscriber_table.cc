@@ -405,18 +405,24 @@ Result<Subscriber*> SubscriberTable::FindRequester(const FetchEventsRequest& req
   return &entry->second;
 }
 
-void SubscriberTable::AcceptRequest(Subscriber& subscriber, const FetchEventsRequest& request) {
+std::vector<std::pair<NodeId, ObjectId>> SubscriberTable::AcceptRequest(Subscriber& subscriber, const FetchEventsRequest& request) {
   const FetchEventsRequest& previous = subscriber.last_request();
   const bool has_begun_awaiting_end = !previous.is_awaiting_end && request.is_awaiting_end;
   const Subscriber::RequestEffects effects = subscriber.AcceptRequest(request, loop_.GetTime());
   for (const NameChange& change : effects.changes)
     RecordFailures(subscriber.spec(), change.failures);
   GroupDispatcher* group = FindGroup(subscriber);
-  if (group == nullptr) return;
+  if (group == nullptr) return {};
   for (const std::string& name : effects.released_names) group->OnNameReleased(name);
-  for (const NameChange& change : effects.changes) group->OnNameChanged(subscriber, change);
+  std::vector<std::pair<NodeId, ObjectId>> changed_puts;
+  for (const NameChange& change : effects.changes) {
+    if (const std::optional<NodeId> producer = group->OnNameChanged(subscriber, change)) {
+      changed_puts.emplace_back(*producer, change.object);
+    }
+  }
   if (request.has_ended) group->OnMemberEnded(subscriber);
   if (has_begun_awaiting_end) group->NotifyMembers();
+  return changed_puts;
 }
 
 std::optional<EventBatch> SubscriberTable::BuildBatch(Subscriber& subscriber, bool is_required) {

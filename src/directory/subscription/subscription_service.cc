@@ -8,6 +8,7 @@
 #include "cluster/leader_client.h"
 #include "directory/subscription/group_assigner.h"
 #include "directory/subscription/subscriber_table.h"
+#include "protocol/consumer_change_messages.h"
 #include "protocol/names.h"
 #include "protocol/subscription_messages.h"
 
@@ -100,6 +101,7 @@ class SubscriptionServiceImpl final : public SubscriptionService {
  public:
   SubscriptionServiceImpl(Rpc& rpc, ClusterView& view, const GroupTunables& tunables)
       : loop_(rpc.loop()),
+        rpc_(rpc),
         view_(view),
         tunables_(tunables),
         leaders_(rpc, view),
@@ -218,7 +220,11 @@ class SubscriptionServiceImpl final : public SubscriptionService {
       const Result<Subscriber*> requester = (*shard)->FindRequester(request);
       ROSTRUM_CO_RETURN_IF_ERROR(requester);
       Subscriber& subscriber = **requester;
-      if (!is_accepted) (*shard)->AcceptRequest(subscriber, request);
+      if (!is_accepted) {
+        for (const auto& [producer, object] : (*shard)->AcceptRequest(subscriber, request)) {
+          rpc_.Send(producer, ConsumersChangedNotice{object});
+        }
+      }
       std::optional<EventBatch> batch = (*shard)->BuildBatch(subscriber, loop_.HasPassed(deadline));
       if (batch) co_return std::move(*batch);
       const TimePoint wake_time = subscriber.CanCollectMore() ? loop_.GetTime() : deadline;
@@ -316,6 +322,7 @@ class SubscriptionServiceImpl final : public SubscriptionService {
   }
 
   EventLoop& loop_;
+  Rpc& rpc_;
   ClusterView& view_;
   const GroupTunables tunables_;
   LeaderClient leaders_;

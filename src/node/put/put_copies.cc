@@ -50,6 +50,8 @@ Task<> PutCopies::Start(bool may_forward) {
     if (const std::optional<Duration> wait_time = services_.hints.BeginPut(object_)) {
       state_.consumer_wait_end_time = services_.loop.MakeDeadline(*wait_time);
       maintenance_.Spawn(QueryConsumers(*wait_time));
+      consumer_change_listener_ = services_.consumer_changes.AddListener(
+          object_.id, [this] { maintenance_.Spawn(QueryConsumers(GetMaxConsumerQueryDelay())); });
     }
   }
   co_await UpdateAdmissionClass(services_, object_, admission_);
@@ -366,12 +368,17 @@ RackSpread::NodeList PutCopies::ListHolders(std::optional<NodeId> slow_node) con
 }
 
 std::optional<NodeId> PutCopies::ChooseConsumerNode() {
-  const auto is_allowed = [this](NodeId node, DomainId domain) {
-    return IsCandidate({}, node, domain);
+  // The copy for a new consumer replaces that for a former one, so it may share its domain.
+  std::optional<NodeId> former_node;
+  for (const NodeId node : tried_consumer_nodes_) {
+    if (!Contains(consumer_nodes_, node)) former_node = node;
+  }
+  const auto is_allowed = [&](NodeId node, DomainId domain) {
+    return IsCandidate(former_node, node, domain);
   };
   const auto consumer = std::ranges::find_if(consumer_nodes_, [&](NodeId node) {
     return !Contains(tried_consumer_nodes_, node) &&
-           services_.placer.IsInPreferredRack(node, ListHolders({})) &&
+           services_.placer.IsInPreferredRack(node, ListHolders(former_node)) &&
            services_.placer.IsEligible(node, is_allowed);
   });
   if (consumer == consumer_nodes_.end()) return std::nullopt;

@@ -134,6 +134,7 @@ class PutCopies {
   TargetList targets_;
   TaskGroup maintenance_;
   TaskGroup local_copy_check_;
+  std::shared_ptr<void> consumer_change_listener_;
 };
 
 }  // namespace rostrum

@@ -2,6 +2,7 @@
 
 #include "cluster/leader_client.h"
 #include "cluster/placement.h"
+#include "node/put/consumer_change_router.h"
 #include "node/put/consumer_hints.h"
 #include "node/put/hedge_timeout.h"
 #include "node/put/local_writers.h"
@@ -31,6 +32,7 @@ struct PutServices {
   PutRates rates{};
   ReplicaPlacer placer{loop, view, &holder.GetDomainBalance()};
   ConsumerHints hints{loop, view, leaders};
+  ConsumerChangeRouter consumer_changes{rpc};
   PutAdmission admission{loop, view, leaders};
   RetentionAdmission retention{loop, view, leaders, store};
   LocalWriters local_writers{rpc, view};

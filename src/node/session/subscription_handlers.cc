@@ -20,6 +20,10 @@ ObjectAccess MakeObjectAccess(SessionContext& context) {
   access.has_responsive_holder = [&context](const VersionRecord& record) {
     return HasResponsiveHolder(record, context.view);
   };
+  access.get_received_bytes = [&context](ObjectId object) {
+    const std::shared_ptr<Copy> copy = context.store.FindCopy(object);
+    return copy ? std::optional(copy->GetReadyBytes()) : std::nullopt;
+  };
   if (context.is_local) {
     access.prefetch = [&context](const VersionRecord& record) {
       return context.reader.Prefetch(record);

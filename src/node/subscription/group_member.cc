@@ -46,6 +46,10 @@ SubscriptionChannel* GroupMember::FindChannel(const std::string& name) {
   return channel == channels_.end() ? nullptr : &channel->second;
 }
 
+bool GroupMember::HasEvent(const NameMove& move) const {
+  return context_.queue.HasObject(move.name, move.late_object);
+}
+
 TimePoint GroupMember::RecordPoll() {
   DeliveryLedger& ledger = context_.ledger;
   // The time before the first poll is no service time.
@@ -77,6 +81,21 @@ void GroupMember::OnObjectArrived(ObjectId object) {
   if (arrived_objects_.size() < kMaxArrivalCount)
     arrived_objects_.emplace_back(object, loop_.GetTime());
   changed_.NotifyAll();
+}
+
+void GroupMember::OnChannelUpdate() {
+  // The shard ignores the change for a version whose event it has already sent.
+  std::erase_if(replans_, [this](const auto& replan) {
+    const auto& [move, expiry] = replan;
+    if (!HasEvent(move)) return loop_.HasPassed(expiry);
+    FindChannel(move.name)->ReturnName(move.name, move.member, std::nullopt);
+    return true;
+  });
+  for (SubscriptionChannel& channel : channels_ | std::views::values) {
+    // Otherwise the next report of progress is soon enough.
+    needs_prompt_report_ |= channel.TakeNewPlan() && advice_.expected_objects.empty();
+  }
+  OnStateChanged();
 }
 
 void GroupMember::OnStateChanged() {
@@ -153,10 +172,14 @@ MemberState GroupMember::MeasureState() const {
 // Another member can become idle at any time, so a member with a backlog keeps asking.
 TimePoint GroupMember::GetNextReportTime() const {
   const Duration idle_interval = tunables_.GetIdleReportInterval(advice_.member_count);
-  if (!context_.queue.IsEmpty()) {
-    const Duration interval =
-        std::max(advice_.median_service_time / 8, tunables_.min_queue_time / 2);
-    return report_time_ + std::min(interval, idle_interval / 4);
+  if (!context_.queue.IsEmpty() || !advice_.expected_objects.empty()) {
+    Duration interval = idle_interval / 4;
+    if (!context_.queue.IsEmpty()) {
+      interval = std::min(interval,
+                          std::max(advice_.median_service_time / 8, tunables_.min_queue_time / 2));
+    }
+    if (!advice_.expected_objects.empty()) interval = std::min(interval, tunables_.progress_interval);
+    return report_time_ + interval;
   }
   const bool has_unreported_work =
       context_.ledger.held_count() > 1 ||
@@ -187,6 +210,9 @@ ReportMemberRequest GroupMember::BuildReport() {
                              .backlog_offers = ListBacklogOffers()};
   for (const auto& [object, time] : std::exchange(arrived_objects_, {})) {
     report.arrivals.push_back({object, report_time_ - time});
+  }
+  for (const ExpectedObject& expected : advice_.expected_objects) {
+    report.progress.push_back(context_.queue.MeasureProgress(expected));
   }
   if (!is_registered_) report.description = description_;
   if (advice_.requests_name_offers) report.name_offers = ListNameOffers();
@@ -236,7 +262,10 @@ void GroupMember::ApplyAdvice(MemberAdvice advice) {
   for (const NameMove& move : advice.moves) {
     SubscriptionChannel* channel = FindChannel(move.name);
     if (channel == nullptr) continue;
-    if (!move.includes_backlog) {
+    if (move.late_object != ObjectId{} && !HasEvent(move)) {
+      channel->ReplanVersion(move.name, move.late_object, move.member);
+      replans_.emplace_back(move, loop_.MakeDeadline(tunables_.idle_report_interval));
+    } else if (!move.includes_backlog) {
       channel->RetargetName(move.name, move.member);
     } else if (context_.queue.HasEvents(move.name)) {
       channel->ReturnName(move.name, move.member, std::nullopt);

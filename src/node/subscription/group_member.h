@@ -38,12 +38,14 @@ class GroupMember {
   // `is_idle` means that it could have taken one, but returns none.
   void EndPoll(bool is_idle);
   void OnObjectArrived(ObjectId object);
-  void OnStateChanged();
+  void OnChannelUpdate();
 
  private:
   GroupId GetAssignerShard() const { return context_.view.map().GetShard(context_.spec.group); }
   SubscriptionChannel* FindChannel(const std::string& name);
+  bool HasEvent(const NameMove& move) const;
 
+  void OnStateChanged();
   Task<> RunReports();
   Task<> WatchAssigner();
   Task<> EnforceAckTimeout(Duration ack_timeout);
@@ -69,6 +71,7 @@ class GroupMember {
   TimePoint next_overdue_check_time_;
   TimePoint next_lagging_offer_time_;
   std::vector<std::pair<ObjectId, TimePoint>> arrived_objects_;
+  std::vector<std::pair<NameMove, TimePoint>> replans_;  // The recent ones, with their expiry.
 
   bool is_registered_ = false;
   bool has_left_ = false;

@@ -241,6 +241,7 @@ void SubscriptionChannel::ApplyBatch(EventBatch batch) {
     names_.erase(entry);
     finished_positions_[name] = position;
   }
+  has_new_plan_ |= batch.has_new_plan;
   summary_ = std::move(batch);
   context_.on_update();
 }
@@ -295,6 +296,11 @@ void SubscriptionChannel::TakeBackEvents(const std::string& name, Version versio
   context_.ledger.TakeBackDeliveries(name, version);
   entry->second.delivered_position = std::min(entry->second.delivered_position, version - 1);
   ReturnName(name, context_.spec.id, std::nullopt);
+}
+
+void SubscriptionChannel::ReplanVersion(const std::string& name, ObjectId object,
+                                        SubscriptionId member) {
+  AddChange({.kind = NameChangeKind::kReplan, .name = name, .member = member, .object = object});
 }
 
 void SubscriptionChannel::KeepName(const std::string& name) {

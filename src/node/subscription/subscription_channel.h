@@ -52,6 +52,7 @@ class SubscriptionChannel {
   void RetargetName(const std::string& name, SubscriptionId member);
   void ReturnName(const std::string& name, std::optional<SubscriptionId> member,
                   std::optional<Version> failed_version);
+  void ReplanVersion(const std::string& name, ObjectId object, SubscriptionId member);
   void KeepName(const std::string& name);
   // Fetches the name's events from `version` again, since the client has discarded them unseen.
   void TakeBackEvents(const std::string& name, Version version);
@@ -65,6 +66,9 @@ class SubscriptionChannel {
   std::map<std::string, Version> TakeFinishedPositions() {
     return std::exchange(finished_positions_, {});
   }
+
+  // Returns whether a batch since the last call has announced a plan.
+  bool TakeNewPlan() { return std::exchange(has_new_plan_, false); }
 
   bool HasQueuedEvents() const { return used_credit_ > 0; }
   bool IsRegistered() const { return token_.has_value(); }
@@ -124,6 +128,7 @@ class SubscriptionChannel {
   std::string next_offered_name_;
   bool is_awaiting_end_ = false;
   bool has_ended_ = false;
+  bool has_new_plan_ = false;
   bool is_registration_outdated_ = false;
 
   Status status_;

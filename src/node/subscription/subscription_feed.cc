@@ -260,7 +260,7 @@ void SubscriptionFeed::AcceptRollbacks() {
 
 void SubscriptionFeed::OnChannelUpdate() {
   AcceptRollbacks();
-  if (member_) member_->OnStateChanged();
+  if (member_) member_->OnChannelUpdate();
   changed_.NotifyAll();
 }
 

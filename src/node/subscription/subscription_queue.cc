@@ -60,6 +60,16 @@ void SubscriptionQueue::MarkAcknowledged(const std::string& name, Version floor)
   for (Entry& entry : std::ranges::subrange(entries.begin(), end)) entry.is_acknowledged = true;
 }
 
+bool SubscriptionQueue::HasObject(const std::string& name, ObjectId object) const {
+  constexpr size_t kMaxInspectedCount = 16;
+  const auto queue = names_.find(name);
+  return queue != names_.end() &&
+         std::ranges::any_of(queue->second.entries | std::views::take(kMaxInspectedCount),
+                             [&](const Entry& entry) {
+                               return entry.event.record && entry.event.record->object.id == object;
+                             });
+}
+
 std::vector<BacklogOffer> SubscriptionQueue::ListBacklogOffers(size_t max_count,
                                                                Duration min_wait_time) {
   constexpr uint32_t kMaxDoublingCount = 8;
@@ -81,7 +91,8 @@ std::vector<BacklogOffer> SubscriptionQueue::ListBacklogOffers(size_t max_count,
          .version_count = queue.entries.size(),
          .byte_count = queue.large_bytes,
          .wait_time = wait_time,
-         .is_missing = head.IsLarge() && !head.has_arrived && head.event.move_count == 0});
+         .is_missing = head.IsLarge() && !head.has_arrived && head.event.move_count == 0,
+ .first_object = head.IsLarge() && !head.has_arrived ? head.event.record->object.id : ObjectId{}});
   }
   next_offered_name_ = entry == names_.end() ? "" : entry->first;
   return offers;

@@ -30,6 +30,8 @@ struct ObjectAccess {
   // could be opened. The second is called once an object that is not inline needs no more transfer.
   std::function<Task<bool>(const ShardEvent&)> is_acknowledged;
   std::function<void(ObjectId)> on_arrival;
+  // Returns the ready bytes of this node's copy, or no value if it has none.
+  std::function<std::optional<uint64_t>(ObjectId)> get_received_bytes;
 };
 
 struct OpenedEvent {
@@ -53,6 +55,12 @@ class SubscriptionQueue {
   bool IsEmpty() const { return names_.empty(); }
   size_t event_count() const { return event_count_; }
   bool HasEvents(const std::string& name) const { return names_.contains(name); }
+  // Inspects only the name's first events.
+  bool HasObject(const std::string& name, ObjectId object) const;
+  ObjectProgress MeasureProgress(const ExpectedObject& expected) const {
+    return {expected.object, access_.get_received_bytes(expected.object),
+            HasObject(expected.name, expected.object)};
+  }
   // Describes up to `max_count` names whose first event has waited for `min_wait_time`, which
   // doubles with each of its earlier moves. Successive calls continue with other names.
   std::vector<BacklogOffer> ListBacklogOffers(size_t max_count, Duration min_wait_time);

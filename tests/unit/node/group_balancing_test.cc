@@ -34,6 +34,25 @@ class GroupBalancingTest : public SubscriptionFixture {
     }
   }
 
+  // The shape of benchmarks/uneven_campaigns.py: each name has a producer's node of its own, whose
+  // puts wait for one another, and the nodes are in 4 racks.
+  void StartCampaign(size_t member_count, size_t producer_count, double link_rate, int seed,
+                     size_t domain_count = 4) {
+    for (int count = 0; count < 100 * seed; ++count) loop_.GenerateRandom();
+    StartCluster(member_count + producer_count + 4, /*shard_count=*/4, domain_count);
+    for (size_t index = 4; index < member_count + 4; ++index) {
+      StartPolling(Subscribe(index, {"a/*"}, "g"));
+      link_rates_[GetNodeId(index)] = link_rate;
+    }
+    first_producer_index_ = member_count + 4;
+    producer_count_ = producer_count;
+    for (size_t index = 0; index < producer_count; ++index) {
+      send_rates_[GetNodeId(first_producer_index_ + index)] = link_rate;
+    }
+    puts_wait_for_predecessor_ = true;
+    flow_unfairness_ = 0.3;
+  }
+
   // Large puts ask for their consumer.
   void RunBursts(size_t burst_count, size_t name_count, uint64_t size) {
     for (size_t burst = 0; burst < burst_count; ++burst) {
@@ -45,7 +64,7 @@ class GroupBalancingTest : public SubscriptionFixture {
       std::ranges::sort(order);
       for (const auto& [key, index] : order) {
         const std::string name = fmt::format("a/{}", index);
-        size > kMaxInlineBytes ? StartPut(name, size, index % 4) : CommitVersion(name, size);
+        size > kMaxInlineBytes ? StartPut(name, size, first_producer_index_ + index % producer_count_) : CommitVersion(name, size);
         loop_.RunFor(Duration(20ms) / name_count);
       }
       put_count_ += name_count;
@@ -59,7 +78,7 @@ class GroupBalancingTest : public SubscriptionFixture {
   BurstFigures Measure(size_t first_burst, size_t max_repeat_count = 0) {
     loop_.RunFor(100s);
     std::map<std::pair<std::string, Version>, const TestConsumer*> receivers;
-    BurstFigures figures{.byte_ratio = static_cast<double>(transferred_bytes_) /
+    BurstFigures figures{.byte_ratio = CountTransferredBytes() /
                                        static_cast<double>(put_bytes_)};
     size_t event_count = 0;
     for (const TestConsumer& consumer : consumers_) {
@@ -81,6 +100,7 @@ class GroupBalancingTest : public SubscriptionFixture {
       if (receivers.at({key.first, key.second - 1}) != receiver) ++figures.moved_fraction;
     }
     figures.moved_fraction /= std::max(measured_count, 1.0);
+    if (getenv("GV")) { std::map<Version,double> w; std::map<Version,std::string> d; for (auto& c : consumers_) { std::map<Version,std::string> e; for (size_t i = 0; i < c.start_times.size(); ++i) { auto v = c.events[i].version; double t = ToSeconds(c.start_times[i] - burst_times_[v-1]); w[v] = std::max(w[v], t); e[v] += fmt::format(" {}:{:.1f}", c.events[i].name.substr(2), t);} for (auto& [v,s] : e) d[v] += fmt::format("  m{}{}\n", c.node_index + 1, s); } std::string s; for (auto [v,t] : w) if (v <= 20) s += fmt::format(" {:.2f}", t); fmt::print("FIG {} worst {:.2f} moved {:.3f} bytes {:.3f} |{}\n", testing::UnitTest::GetInstance()->current_test_info()->name(), figures.worst_seconds, figures.moved_fraction, figures.byte_ratio, s); if (getenv("GV")[0] == '2') for (auto& [v,s] : d) fmt::print("burst {}\n{}", v, s); } //TRACE
     RecordProperty("figures",
                    fmt::format("worst {:.2f} s, moved {:.3f}, bytes {:.3f}", figures.worst_seconds,
                                figures.moved_fraction, figures.byte_ratio));
@@ -89,6 +109,8 @@ class GroupBalancingTest : public SubscriptionFixture {
 
  private:
   std::vector<TimePoint> burst_times_;
+  size_t first_producer_index_ = 0;
+  size_t producer_count_ = 4;
   size_t put_count_ = 0;
   uint64_t put_bytes_ = 0;
 };
@@ -267,6 +289,82 @@ TEST_F(GroupBalancingTest, IdleMembersTakeTheTasksOfASlowOne) {
   EXPECT_LE(Measure(0).worst_seconds, 2.6);
   EXPECT_LE(consumers_[0].events.size(), 3);
 }
+
+class CampaignTest : public GroupBalancingTest, public testing::WithParamInterface<int> {
+ protected:
+  // Every other pair of nodes is in each zone, so the racks span both.
+  void AddZones(double rate) {
+    zone_rates_ = {rate, rate};
+    find_shared_link_ = [this](NodeId producer, NodeId consumer) -> const double* {
+      const auto get_zone = [](NodeId node) { return (ToInteger(node) + ToInteger(node) / 4) % 2; };
+      return get_zone(producer) == get_zone(consumer) ? nullptr : &zone_rates_[get_zone(producer)];
+    };
+  }
+
+ private:
+  std::array<double, 2> zone_rates_{};
+};
+
+TEST_P(CampaignTest, EvenLinks) {
+  StartCampaign(6, 24, 12.5e6, GetParam());
+  RunBursts(16, 24, 2'500'000);
+  Measure(5);
+}
+
+TEST_P(CampaignTest, UnevenLinks) {
+  StartCampaign(6, 24, 12.5e6, GetParam());
+  for (size_t index = 0; index < 6; ++index) {
+    link_rates_[GetNodeId(index + 4)] = 6.25e6 + 2.5e6 * static_cast<double>(index);
+  }
+  RunBursts(30, 24, 2'500'000);
+  Measure(5);
+}
+
+TEST_P(CampaignTest, SlowLink) {
+  StartCampaign(6, 24, 12.5e6, GetParam());
+  RunBursts(6, 24, 2'500'000);
+  link_rates_[GetNodeId(4)] /= 10;
+  RunBursts(54, 24, 2'500'000);
+  Measure(5);
+}
+
+TEST_P(CampaignTest, MemberLeaves) {
+  StartCampaign(6, 24, 12.5e6, GetParam());
+  RunBursts(6, 24, 2'500'000);
+  Unsubscribe(consumers_[0]);
+  RunBursts(54, 24, 2'500'000);
+  Measure(5);
+}
+
+TEST_P(CampaignTest, Zones) {
+  StartCampaign(6, 24, 12.5e6, GetParam());
+  AddZones(12.5e6);
+  RunBursts(30, 24, 2'800'000);
+  Measure(5);
+}
+
+TEST_P(CampaignTest, LargeZones) {
+  StartCampaign(40, 120, 200e6, GetParam(), 25);
+  AddZones(400e6);
+  RunBursts(16, 120, 40'000'000);
+  Measure(5);
+}
+
+TEST_P(CampaignTest, SlowMachine) {
+  StartCampaign(40, 120, 200e6, GetParam(), 25);
+  for (int burst_index = 0; burst_index < 20; ++burst_index) {
+    for (auto& [node, rate] : link_rates_) {
+      std::mt19937_64 random(loop_.GenerateRandom());
+      rate = 200e6 * std::lognormal_distribution(0.0, 0.2)(random);
+    }
+    link_rates_[GetNodeId(4)] /= 4;
+    send_rates_[GetNodeId(50)] = send_rates_[GetNodeId(51)] = 33e6;
+    RunBursts(1, 120, 30'000'000);
+  }
+  Measure(5);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CampaignTest, testing::Range(0, 12));
 
 // A shard gets a new leader after every fifth burst, and messages are slow.
 class RandomTunablesTest : public GroupBalancingTest, public testing::WithParamInterface<int> {};

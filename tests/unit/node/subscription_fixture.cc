@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "base/scope_exit.h"
 #include "directory/subscription/name_scanner.h"
 #include "protocol/names.h"
 
@@ -126,6 +127,7 @@ void SubscriptionFixture::DeleteStream(const std::string& stream) {
 void SubscriptionFixture::CommitVersion(const std::string& name, uint64_t size,
                                         size_t producer_index, ObjectId object) {
   if (object == ObjectId{}) object = {1, ++object_count_};
+  if (size > kMaxInlineBytes) producers_[object] = GetNodeId(producer_index);
   Shard& shard = GetShard(name);
   shard.source.names()[name].push_back({.size = size, .object = object});
   shard.subscriptions->OnVersionCommitted({object, name, size}, GetNodeId(producer_index));
@@ -135,38 +137,100 @@ void SubscriptionFixture::StartPut(const std::string& name, uint64_t size, size_
   puts_.Spawn(RunPut(name, size, producer_index));
 }
 
+Task<std::optional<NodeId>> SubscriptionFixture::QueryConsumer(FindConsumersRequest request) {
+  const Result<std::vector<NodeId>> nodes =
+      co_await nodes_[ToInteger(request.producer) - 1].leaders.CallShard(
+          request, loop_.MakeDeadline(request.timeout));
+  co_return nodes.ok() && !nodes->empty() ? std::optional(nodes->front()) : std::nullopt;
+}
+
 Task<> SubscriptionFixture::RunPut(std::string name, uint64_t size, size_t producer_index) {
   const uint64_t predecessor_count = started_put_counts_[name]++;
-  FindConsumersRequest request{.name = name,
-                               .size = size,
-                               .producer = GetNodeId(producer_index),
-                               .object = {1, ++object_count_},
-                               .timeout = 400ms};
-  const Result<std::vector<NodeId>> nodes = co_await nodes_[producer_index].leaders.CallShard(
-      request, loop_.MakeDeadline(request.timeout));
-  const TimePoint start_time = loop_.GetTime();
-  if (nodes.ok() && !nodes->empty()) {
-    planned_nodes_.push_back(nodes->front());
-    co_await TransferObject(nodes->front(), request.object, size);
+  const auto is_next = [&] {
+    return GetShard(name).source.GetLatestVersion(name) >= predecessor_count;
+  };
+  while (puts_wait_for_predecessor_ && !is_next()) co_await Sleep(loop_, 5ms);
+  const NodeId producer = GetNodeId(producer_index);
+  const FindConsumersRequest request{.name = name,
+                                     .size = size,
+                                     .producer = producer,
+                                     .object = {1, ++object_count_},
+                                     .timeout = 400ms};
+  const auto is_near = [&](NodeId node) {
+    return map_.nodes.at(node).domain == map_.nodes.at(producer).domain;
+  };
+  bool has_new_consumer = false;
+  const std::shared_ptr<void> listener = nodes_[producer_index].consumer_changes.AddListener(
+      request.object, [&] { has_new_consumer = true; });
+  const std::optional<NodeId> first_node = co_await QueryConsumer(request);
+  if (first_node) planned_nodes_.push_back(*first_node);
+  if (first_node && link_rates_.contains(*first_node)) {
+    const NodeId standby_node = GetNodeId(nodes_.size());  // It has no link of its own.
+    Transfer* transfer = &StartTransfer(producer, is_near(*first_node) ? standby_node : *first_node,
+                                        request.object, size);
+    if (get_path_time_) {
+      transfer->path_rate = static_cast<double>(size) / ToSeconds(get_path_time_(name));
+      transfer->flow.link_rates.push_back(&transfer->path_rate);
+    }
+    while (!transfer->flow.IsComplete()) {
+      co_await links_.WaitForProgress();
+      if (!std::exchange(has_new_consumer, false)) continue;
+      const std::optional<NodeId> node = co_await QueryConsumer(request);
+      if (!node || is_near(*node) || transfer->flow.sent_bytes >= transfer->flow.size / 2) continue;
+      transfer->flow.is_paused = true;
+      transfer = &StartTransfer(producer, *node, request.object, size);
+      if (!get_path_time_) continue;
+      transfer->path_rate = static_cast<double>(size) / ToSeconds(get_path_time_(name));
+      transfer->flow.link_rates.push_back(&transfer->path_rate);
+    }
   }
-  if (get_path_time_) co_await Sleep(loop_, loop_.GetTimeUntil(start_time + get_path_time_(name)));
-  while (GetShard(name).source.GetLatestVersion(name) < predecessor_count) {
-    co_await Sleep(loop_, 1ms);
-  }
+  while (!is_next()) co_await Sleep(loop_, 1ms);
   CommitVersion(name, size, producer_index, request.object);
 }
 
-Task<> SubscriptionFixture::TransferObject(NodeId node, ObjectId object, uint64_t size) {
-  if (!link_rates_.contains(node)) co_return;
-  const auto [arrival, is_new] = arrival_times_.try_emplace({node, object});
+SubscriptionFixture::Transfer& SubscriptionFixture::StartTransfer(NodeId producer, NodeId node,
+                                                                  ObjectId object, uint64_t size) {
+  const auto [entry, is_new] = transfers_.try_emplace({node, object});
+  FluidNetwork::Flow& flow = entry->second.flow;
   if (is_new) {
-    TimePoint& free_time = link_free_times_[node];
-    free_time = std::max(free_time, loop_.GetTime()) +
-                FromSeconds(static_cast<double>(size) / link_rates_[node]);
-    arrival->second = free_time;
-    transferred_bytes_ += size;
+    flow.size = static_cast<double>(size);
+    std::mt19937_64 random(loop_.GenerateRandom());
+    flow.weight = std::exp(flow_unfairness_ * std::normal_distribution()(random));
+    if (link_rates_.contains(node)) flow.link_rates.push_back(&link_rates_[node]);
+    if (send_rates_.contains(producer)) flow.link_rates.push_back(&send_rates_[producer]);
+    const double* const rate = find_shared_link_ ? find_shared_link_(producer, node) : nullptr;
+    if (rate != nullptr) flow.link_rates.push_back(rate);
   }
-  co_await Sleep(loop_, loop_.GetTimeUntil(arrival->second));
+  if (!flow.IsComplete()) links_.StartFlow(flow);
+  return entry->second;
+}
+
+Task<> SubscriptionFixture::FetchObject(NodeId node, ObjectDescriptor object) {
+  if (!link_rates_.contains(node) || object.IsInline()) co_return;
+  FluidNetwork::Flow& flow =
+      StartTransfer(producers_.at(object.id), node, object.id, object.size).flow;
+  const ScopeExit pause_flow([&] { flow.is_paused = true; });
+  while (!flow.IsComplete()) {
+    co_await links_.WaitForProgress();
+    if (flow.is_paused) links_.StartFlow(flow);  // Another reader has left.
+  }
+}
+
+std::optional<uint64_t> SubscriptionFixture::GetReceivedBytes(NodeId node, ObjectId object) const {
+  const auto entry = transfers_.find({node, object});
+  if (entry == transfers_.end()) return std::nullopt;
+  const FluidNetwork::Flow& flow = entry->second.flow;
+  const auto byte_count = static_cast<uint64_t>(flow.sent_bytes);
+  const uint32_t chunk_size = ChooseChunkSize(static_cast<uint64_t>(flow.size));
+  return flow.IsComplete() ? byte_count : byte_count / chunk_size * chunk_size;
+}
+
+double SubscriptionFixture::CountTransferredBytes() const {
+  double byte_count = 0;
+  for (const auto& [key, transfer] : transfers_) {
+    if (link_rates_.contains(key.first)) byte_count += transfer.flow.sent_bytes;
+  }
+  return byte_count;
 }
 
 std::vector<std::string> SubscriptionFixture::ListProblems() {
@@ -212,7 +276,7 @@ Task<> SubscriptionFixture::PrefetchObject(NodeId node, VersionRecord record) {
 }
 
 Task<Result<OpenedObject>> SubscriptionFixture::OpenObject(NodeId node, VersionRecord record) {
-  co_await TransferObject(node, record.object.id, record.object.size);
+  co_await FetchObject(node, record.object);
   co_await Sleep(loop_, 100us);
   while (stalled_names_.contains(record.object.name)) co_await Sleep(loop_, 100ms);
   const auto error = open_errors_.find(record.object.name);
@@ -241,6 +305,7 @@ void SubscriptionFixture::ResumeOnNode(TestConsumer& consumer, size_t node_index
   ObjectAccess access{
       std::bind_front(&SubscriptionFixture::OpenObject, this, GetNodeId(node_index)),
       std::bind_front(&SubscriptionFixture::PrefetchObject, this, GetNodeId(node_index)), kGiB};
+  access.get_received_bytes = std::bind_front(&SubscriptionFixture::GetReceivedBytes, this, GetNodeId(node_index));
   consumer.node_index = node_index;
   consumer.feed = std::make_unique<SubscriptionFeed>(node.rpc, node.view, node.leaders,
                                                      std::move(access), tunables_);

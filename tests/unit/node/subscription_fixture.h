@@ -11,6 +11,8 @@
 #include <vector>
 
 #include "directory/subscription/subscription_service.h"
+#include "fluid_network.h"
+#include "node/put/consumer_change_router.h"
 #include "node/subscription/subscription_feed.h"
 #include "support/simulated_network.h"
 
@@ -83,7 +85,8 @@ class SubscriptionFixture : public testing::Test {
 
   void CommitVersion(const std::string& name, uint64_t size = 100, size_t producer_index = 0,
                      ObjectId object = {});
-  // Asks for the consumers, sends the object through the first one's link, and commits it.
+  // Asks for the consumers, sends the object to the first one's node, and commits it. If that is in
+  // the producer's domain, a standby replica precedes the commit.
   void StartPut(const std::string& name, uint64_t size, size_t producer_index);
   std::vector<std::string> ListProblems();
   // Commits one version of "<stream>/0" to "<stream>/<name_count - 1>". Node i produces name i.
@@ -92,6 +95,8 @@ class SubscriptionFixture : public testing::Test {
   FakeEventSource::StoredVersion& GetVersion(const std::string& name, Version version);
   std::vector<NodeId> FindConsumers(const std::string& name);
   uint64_t GetLookupCount() const;
+  // Returns the bytes that have passed the links in `link_rates_`.
+  double CountTransferredBytes() const;
 
   TestConsumer& Subscribe(size_t node_index, std::vector<std::string> patterns,
                           std::string group = "", StartPosition start = StartPosition::kEarliest);
@@ -112,10 +117,14 @@ class SubscriptionFixture : public testing::Test {
   std::set<std::string> stalled_names_;           // Their objects do not arrive.
   uint64_t prefetched_bytes_ = 0;
   std::map<NodeId, double> link_rates_;  // Bytes per second into a node. Others take no time.
-  uint64_t transferred_bytes_ = 0;       // Through those links.
-  std::vector<NodeId> planned_nodes_;    // The first consumer's node of each put.
+  std::map<NodeId, double> send_rates_;  // Out of a node.
+  // If set, returns the rate of a further link between two nodes, or null.
+  std::function<const double*(NodeId producer, NodeId consumer)> find_shared_link_;
   // If set, returns the least time that a put's transfer takes, whatever the receiver's link.
   std::function<Duration(const std::string& name)> get_path_time_;
+  double flow_unfairness_ = 0;  // The standard deviation of the logarithm of a flow's weight.
+  bool puts_wait_for_predecessor_ = false;  // Otherwise only their commits do.
+  std::vector<NodeId> planned_nodes_;       // The first consumer's node of each put.
   GroupTunables tunables_;
   session::SubscribeRequest request_defaults_;  // For the options of a queue.
 
@@ -127,6 +136,11 @@ class SubscriptionFixture : public testing::Test {
     ClusterView view;
     LeaderClient leaders;
     std::unique_ptr<SubscriptionService> service;
+    ConsumerChangeRouter consumer_changes{rpc};
+  };
+  struct Transfer {
+    FluidNetwork::Flow flow;
+    double path_rate = 0;
   };
   struct Shard {
     FakeEventSource source;
@@ -138,7 +152,11 @@ class SubscriptionFixture : public testing::Test {
   void PublishSnapshot();
   void PublishMap();
   Task<> RunPut(std::string name, uint64_t size, size_t producer_index);
-  Task<> TransferObject(NodeId node, ObjectId object, uint64_t size);
+  Task<std::optional<NodeId>> QueryConsumer(FindConsumersRequest request);
+  // Starts or continues the transfer of an object of `producer` to `node`.
+  Transfer& StartTransfer(NodeId producer, NodeId node, ObjectId object, uint64_t size);
+  Task<> FetchObject(NodeId node, ObjectDescriptor object);
+  std::optional<uint64_t> GetReceivedBytes(NodeId node, ObjectId object) const;
   Task<> PrefetchObject(NodeId node, VersionRecord record);
   Task<Result<OpenedObject>> OpenObject(NodeId node, VersionRecord record);
   Duration DrawProcessingTime(const TestConsumer& consumer);
@@ -151,8 +169,9 @@ class SubscriptionFixture : public testing::Test {
   std::deque<Node> nodes_;
   std::deque<Shard> shards_;
   uint64_t object_count_ = 0;
-  std::map<NodeId, TimePoint> link_free_times_;
-  std::map<std::pair<NodeId, ObjectId>, TimePoint> arrival_times_;
+  std::map<ObjectId, NodeId> producers_;
+  std::map<std::pair<NodeId, ObjectId>, Transfer> transfers_;
+  FluidNetwork links_{loop_};
   std::map<std::string, uint64_t> started_put_counts_;
   TaskGroup puts_;
 

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/ids.h"
+#include "directory/subscription/group_tunables.h"
+
+namespace rostrum {
+
+// The members' nodes to which each producer's transfers took longer than those nodes' links
+// explain, as they do across a full link between two zones.
+//
+// An untried path counts as fast, so a name changes its member until it has a fast one. That needs
+// no topology, and only a few entries for each producer with a slow path.
+class SlowPaths {
+ public:
+  explicit SlowPaths(const GroupTunables& tunables) : tunables_(tunables) {}
+
+  void RecordFastTransfer(NodeId producer, NodeId member_node);
+  // Unless `is_certain`, the path counts as slow only after its second slow transfer in a row.
+  // A further call for the same `object` corrects the time.
+  void RecordSlowTransfer(NodeId producer, NodeId member_node, ObjectId object, double seconds_per_byte,
+                          bool is_certain, TimePoint now);
+  void RemoveExpiredEntries(TimePoint now);
+
+  // Returns the least time for a byte that is expected on the path, or 0.
+  double GetSecondsPerByte(NodeId producer, NodeId member_node, TimePoint now) const;
+  // True if the path's last transfer was slow, which may have been chance.
+  bool WasSlow(NodeId producer, NodeId member_node) const;
+  // Returns the number of different paths that were slow since the producer's last fast transfer.
+  uint32_t GetFailureCount(NodeId producer) const;
+  // True if so many of its paths were slow that the producer itself must be.
+  bool IsProducerSlow(NodeId producer, TimePoint now) const;
+
+ private:
+  struct Path {
+    NodeId member_node{};
+    ObjectId object;
+    double seconds_per_byte = 0;
+    bool is_confirmed = false;
+    TimePoint update_time;
+  };
+  struct Producer {
+    std::vector<Path> paths;  // The most recently updated one is last.
+    uint32_t failure_count = 0;
+    TimePoint failure_time;
+  };
+
+  const GroupTunables& tunables_;
+  std::map<NodeId, Producer> producers_;
+};
+
+}  // namespace rostrum
