@@ -23,9 +23,6 @@ constexpr size_t kMaxPlanCount = 65536;
 constexpr size_t kMaxExpectedObjectCount = 64;
 constexpr size_t kMaxListedProblemCount = 8;
 
-// Fewer harmful transfers than this may be noise, so a path needs a second one to count as slow.
-constexpr double kMinSystematicShare = 0.125;
-
 // From this size, a second transfer costs enough to need GroupTunables::min_gain.
 constexpr uint64_t kMinCostlyTransferBytes = kMiB;
 
@@ -65,7 +62,10 @@ Result<MemberAdvice> GroupAssigner::AcceptReport(ReportMemberRequest report) {
                                std::move(*report.description), tunables_)
                   .first->second;
     const ReceiveHistory& history = member->description().history;
-    if (history.rate > 0) member->link().RestoreCapacity(history.rate, loop_.GetTime());
+    if (history.rate > 0) {
+      member->RestoreReceiveRate(history.rate, loop_.GetTime());
+      if (typical_size_ == 0) schedule_known_time_ = loop_.MakeDeadline(tunables_.averaging_time);
+    }
     if (typical_size_ == 0) typical_size_ = static_cast<double>(history.typical_size);
   }
   if (IsEvicting(report.member)) {
@@ -114,10 +114,15 @@ void GroupAssigner::RecordProgress(MemberModel& member, const ReportMemberReques
   }
 }
 
+bool GroupAssigner::AreSlowPathsCommon() const {
+  constexpr double kMinShare = 0.125;
+  return static_cast<double>(schedule_.harmed_count()) > std::max(kMinShare * summary_.name_count, 1.0);
+}
+
 void GroupAssigner::RecordTransferTime(const MemberModel& member, const TransferTime& time) {
   constexpr double kMinSlowdown = 1.4;
   // Any idle time of the link matters to a producer whose puts wait for one another.
-  static double kMinSlowdownIfBehind = K("KB",1.1);
+  constexpr double kMinSlowdownIfBehind = 1.1;
   constexpr double kHarmfulSlowdown = 2.5;
   const NodeId node = member.description().node;
   const double slowdown = (time.seconds - ToSeconds(tunables_.min_gain)) /
@@ -127,15 +132,12 @@ void GroupAssigner::RecordTransferTime(const MemberModel& member, const Transfer
   if (time.is_complete) TRACE("time {} m{} {:.2f} link {:.2f} behind {}", time.name.substr(time.name.find('/')), ToInteger(node) % 1000, time.seconds, time.link_seconds, is_behind);
   const bool is_slow = slowdown >= (is_behind ? kMinSlowdownIfBehind : kMinSlowdown);
   const bool is_harmful = is_slow && (is_behind || slowdown >= kHarmfulSlowdown);
-  if (time.is_complete) {
-    const double weight = 1 / std::max(summary_.name_count, 8.0);
-    harmful_share_ += weight * ((is_harmful ? 1 : 0) - harmful_share_);
-    if (!is_slow) paths_.RecordFastTransfer(time.producer, node);
-  }
+  if (time.is_complete || is_harmful) schedule_.SetHarmed(time.name, is_harmful);
+  if (time.is_complete && !is_slow) paths_.RecordFastTransfer(time.producer, node);
   if (!is_slow) return;
   paths_.RecordSlowTransfer(time.producer, node, time.object,
                             time.seconds / static_cast<double>(time.size),
-                            is_harmful && harmful_share_ >= kMinSystematicShare, now);
+                            is_harmful && AreSlowPathsCommon(), now);
   if (paths_.GetSecondsPerByte(time.producer, node, now) > 0 &&
       !paths_.IsProducerSlow(time.producer, now) &&
       time.seconds > PredictEvenSplit(static_cast<double>(time.size))) {
@@ -314,7 +316,7 @@ MemberModel* GroupAssigner::FindExchangedOwner(std::string_view name) {
 MemberModel* GroupAssigner::ExchangeName(const PlanVersionRequest& request, MemberModel& owner) {
   const TimePoint now = loop_.GetTime();
   // Either name might get a slow path, which costs more.
-  if (harmful_share_ >= kMinSystematicShare / 4) return &owner;
+  if (AreSlowPathsCommon()) return &owner;
   const auto is_suitable = [&](const MemberModel& member, NodeId producer) {
     return !IsInDomainOf(member, producer) && !paths_.WasSlow(producer, member.description().node);
   };
@@ -359,7 +361,7 @@ double GroupAssigner::PredictEvenSplit(double size) const {
 double GroupAssigner::PredictFinish(const Candidate& candidate, NodeId producer,
                                     double size) const {
   const double path_seconds =
-      K("KP",1) * size * paths_.GetSecondsPerByte(producer, candidate.member->description().node,
+      size * paths_.GetSecondsPerByte(producer, candidate.member->description().node,
                                       loop_.GetTime());
   return std::max(candidate.forecast.PredictFinish(1, size),
                   path_seconds + candidate.forecast.speeds.service_seconds);
@@ -382,7 +384,7 @@ MemberModel* GroupAssigner::ChoosePlannedMember(const PlanVersionRequest& reques
   const auto predict_finish = [&](const Candidate& candidate) {
     const bool is_near = owner != nullptr && IsInDomainOf(*candidate.member, request.producer);
     return PredictFinish(candidate, request.producer, size) +
-           (is_near ? size * summary_.median.seconds_per_byte / 2 : 0);
+           (is_near ? size * summary_.median.seconds_per_byte : 0);
   };
   double max_finish = std::numeric_limits<double>::infinity();
   if (owner != nullptr && IsAvailable(*owner)) {
@@ -394,7 +396,7 @@ MemberModel* GroupAssigner::ChoosePlannedMember(const PlanVersionRequest& reques
         schedule_.HasWaited(request.name, now) &&
         !paths_.WasSlow(request.producer, owner->description().node);
     const double lateness_factor =
-        has_waited ? 1 : tunables_.lateness_factor * std::exp(K("KL",1) * summary_.median.receive_noise);
+        has_waited ? 1 : tunables_.lateness_factor * std::exp(2 * summary_.median.receive_noise);
     TRACE("  owner finish {:.2f} even {:.2f} waited {}", finish, even_split, lateness_factor == 1);
     if (finish <= lateness_factor * even_split) return owner;
     const double median_cost = MemberForecast{summary_.median}.GetCost(size);
@@ -518,7 +520,7 @@ MemberModel* GroupAssigner::ChooseTransferDestination(MemberModel& source,
     // The name follows, so its later versions matter too.
     AddUpcomingWork(candidate, transfer.name, even_split);
     const double finish =
-        PredictFinish(candidate, transfer.producer, size) + (is_near ? transfer_seconds / 2 : 0);
+        PredictFinish(candidate, transfer.producer, size) + (is_near ? transfer_seconds : 0);
     if (finish < min_finish) {
       destination = candidate.member;
       min_finish = finish;
@@ -615,7 +617,7 @@ void GroupAssigner::MoveNames(MemberModel& source, const std::vector<NameOffer>&
     comparison_count += candidates.size();
     // Plans correct smaller differences, from the finish times that these loads only stand for.
     // During a burst, the loads and weights are in flux.
-    const double max_load = source.GetRelativeLoad() * (is_receiving || schedule_.IsPeriodic(offer.name, now) ? 0 : max_planned_load_ratio);
+    const double max_load = source.GetRelativeLoad() * (is_receiving || now < schedule_known_time_ || schedule_.IsPeriodic(offer.name, now) ? 0 : max_planned_load_ratio);
     std::erase_if(candidates, [&](const Candidate& candidate) {
       return candidate.member->IsOnProbation(now) || candidate.forecast.is_overdue ||
              (candidate.member->HasRecentPlan(now) &&

@@ -66,6 +66,11 @@ void MemberModel::UpdateWeight(const MemberSpeeds& median, double typical_size, 
   if (is_significant(weight / weight_)) weight_ = static_cast<uint32_t>(weight);
 }
 
+void MemberModel::RestoreReceiveRate(ByteRate rate, TimePoint now) {
+  link_.RestoreCapacity(rate, now);
+  plan_time_ = now;
+}
+
 ByteRate MemberModel::GetReceiveRate() const {
   const double seconds_per_byte = link_.GetSecondsPerByte();
   return seconds_per_byte > 0 ? static_cast<ByteRate>(1 / seconds_per_byte) : 0;

@@ -88,6 +88,7 @@ class MemberModel {
   void UpdateWeight(const MemberSpeeds& median, double typical_size, TimePoint now);
   void MinimizeWeight() { weight_ = 1; }
 
+  void RestoreReceiveRate(ByteRate rate, TimePoint now);
   ByteRate GetReceiveRate() const;
   bool HasRecentPlan(TimePoint now) const {
     return plan_time_ && now < *plan_time_ + tunables_.probation_time;

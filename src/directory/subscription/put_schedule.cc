@@ -54,6 +54,14 @@ void PutSchedule::SetMember(uint64_t name_hash, SubscriptionId member) {
   entries_by_member_[MakeMemberKey(name_hash, entry)] = &entry;
 }
 
+void PutSchedule::SetHarmed(std::string_view name, bool is_harmed) {
+  if (is_harmed && FindEntry(name) != nullptr) {
+    harmed_names_.insert(HashText(name));
+  } else {
+    harmed_names_.erase(HashText(name));
+  }
+}
+
 void PutSchedule::MarkLeaving(std::string_view name) {
   if (Entry* entry = FindEntry(name)) entry->is_leaving = true;
 }
@@ -62,8 +70,10 @@ void PutSchedule::RemoveExpiredEntries(TimePoint now) {
   std::erase_if(entries_, [&](const auto& pair) {
     const auto& [name_hash, entry] = pair;
     const Duration lifetime = std::max(kMaxFirstInterval, 3 * entry.interval.value_or(Duration()));
-    return now >= entry.plan_time + lifetime &&
-           entries_by_member_.erase(MakeMemberKey(name_hash, entry)) > 0;
+    if (now < entry.plan_time + lifetime) return false;
+    entries_by_member_.erase(MakeMemberKey(name_hash, entry));
+    harmed_names_.erase(name_hash);
+    return true;
   });
 }
 

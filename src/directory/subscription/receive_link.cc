@@ -23,6 +23,7 @@ double ReceiveLink::GetSecondsPerByte() const {
 
 void ReceiveLink::RestoreCapacity(ByteRate rate, TimePoint now) {
   meter_.RecordSample(static_cast<double>(rate), std::chrono::seconds(1), now);
+  sample_count_ = 2;
 }
 
 void ReceiveLink::AddTransfer(ObjectId object, PlannedTransfer transfer, TimePoint now) {
@@ -202,9 +203,11 @@ TransferTime ReceiveLink::MeasureTransfer(ObjectId object, double remaining_seco
   // Later transfers that overtake it explain nothing.
   const uint64_t byte_count = std::min(transfer.max_concurrent_bytes,
       link_bytes_ - transfer.link_bytes_at_start + transfer.GetMissingBytes());
+  // One sample may come from slow paths alone. Their producers add no second one.
+  const double own_seconds_per_byte = sample_count_ > 1 ? GetSecondsPerByte() : 0;
   return {object, transfer.name, transfer.size, transfer.producer,
           ToSeconds(now - transfer.start_time) + remaining_seconds,
-          static_cast<double>(byte_count) * reference_seconds_per_byte_, transfer.GetMissingBytes() == 0};
+          static_cast<double>(byte_count) * std::max(reference_seconds_per_byte_, own_seconds_per_byte), transfer.GetMissingBytes() == 0};
 }
 
 }  // namespace rostrum

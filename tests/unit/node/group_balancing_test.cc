@@ -305,63 +305,80 @@ class CampaignTest : public GroupBalancingTest, public testing::WithParamInterfa
   std::array<double, 2> zone_rates_{};
 };
 
-TEST_P(CampaignTest, EvenLinks) {
+// A member in the producer's rack would take a second transfer for good.
+TEST_P(CampaignTest, NamesLeaveTheirProducersRack) {
   StartCampaign(6, 24, 12.5e6, GetParam());
-  RunBursts(16, 24, 2'500'000);
-  Measure(5);
+  RunBursts(8, 24, 2'500'000);
+  standby_count_ = 0;
+  RunBursts(8, 24, 2'500'000);
+  const BurstFigures figures = Measure(8);
+  EXPECT_EQ(standby_count_, 0);
+  EXPECT_EQ(figures.moved_fraction, 0);
+  EXPECT_LE(figures.worst_seconds, 0.85);
 }
 
-TEST_P(CampaignTest, UnevenLinks) {
+// The best assignment takes 0.89 s, also under a new assigner.
+TEST_P(CampaignTest, NamesFollowUnevenLinks) {
   StartCampaign(6, 24, 12.5e6, GetParam());
   for (size_t index = 0; index < 6; ++index) {
     link_rates_[GetNodeId(index + 4)] = 6.25e6 + 2.5e6 * static_cast<double>(index);
   }
-  RunBursts(30, 24, 2'500'000);
-  Measure(5);
+  RunBursts(10, 24, 2'500'000);
+  for (size_t index = 0; index < 4; ++index) ChangeLeader(index, (index + 1) % 4);
+  RunBursts(10, 24, 2'500'000);
+  const BurstFigures figures = Measure(5);
+  EXPECT_LE(figures.worst_seconds, 1.33);
+  EXPECT_LE(figures.byte_ratio, 1.05);
 }
 
-TEST_P(CampaignTest, SlowLink) {
+// Each of its transfers would take 8 s, and the other links are 96% busy without it.
+TEST_P(CampaignTest, RunningPutsLeaveALinkThatHasBecomeSlow) {
   StartCampaign(6, 24, 12.5e6, GetParam());
   RunBursts(6, 24, 2'500'000);
   link_rates_[GetNodeId(4)] /= 10;
-  RunBursts(54, 24, 2'500'000);
-  Measure(5);
+  RunBursts(2, 24, 2'500'000);
+  EXPECT_THAT(ListProblems(), ElementsAre(HasSubstr("is slow: it receives")));
+  RunBursts(40, 24, 2'500'000);
+  EXPECT_LE(Measure(5).worst_seconds, 1.5);
 }
 
-TEST_P(CampaignTest, MemberLeaves) {
+// Four of the five links have 1 s of transfers in each second, so their backlog is in the producers.
+TEST_P(CampaignTest, PutsThatWaitAtTheirProducerMove) {
   StartCampaign(6, 24, 12.5e6, GetParam());
   RunBursts(6, 24, 2'500'000);
   Unsubscribe(consumers_[0]);
   RunBursts(54, 24, 2'500'000);
-  Measure(5);
+  EXPECT_LE(Measure(5).worst_seconds, 1.25);
 }
 
-TEST_P(CampaignTest, Zones) {
-  StartCampaign(6, 24, 12.5e6, GetParam());
-  AddZones(12.5e6);
-  RunBursts(30, 24, 2'800'000);
-  Measure(5);
-}
-
-TEST_P(CampaignTest, LargeZones) {
-  StartCampaign(40, 120, 200e6, GetParam(), 25);
+// The link between the zones carries a third of the names that cross it at first.
+TEST_P(CampaignTest, NamesFindTheirZone) {
+  StartCampaign(40, 120, 200e6, GetParam(), /*domain_count=*/25);
   AddZones(400e6);
   RunBursts(16, 120, 40'000'000);
-  Measure(5);
+  const BurstFigures figures = Measure(12);
+  EXPECT_LE(figures.worst_seconds, 1.5 * 0.6);
+  EXPECT_LE(figures.moved_fraction, 0.02);
+  EXPECT_LE(figures.byte_ratio, 1.05);
 }
 
-TEST_P(CampaignTest, SlowMachine) {
-  StartCampaign(40, 120, 200e6, GetParam(), 25);
+TEST_P(CampaignTest, Zones) {StartCampaign(6, 24, 12.5e6, GetParam()); AddZones(12.5e6); RunBursts(30, 24, 2'800'000); Measure(5);} //TRACE
+// One machine has a slow member and two producers that need 0.9 s, and all links vary by 20%.
+TEST_P(CampaignTest, SlowProducersDoNotUnsettleTheGroup) {
+  StartCampaign(40, 120, 200e6, GetParam(), /*domain_count=*/25);
+  send_rates_[GetNodeId(50)] = send_rates_[GetNodeId(51)] = 33e6;
   for (int burst_index = 0; burst_index < 20; ++burst_index) {
     for (auto& [node, rate] : link_rates_) {
       std::mt19937_64 random(loop_.GenerateRandom());
       rate = 200e6 * std::lognormal_distribution(0.0, 0.2)(random);
     }
     link_rates_[GetNodeId(4)] /= 4;
-    send_rates_[GetNodeId(50)] = send_rates_[GetNodeId(51)] = 33e6;
     RunBursts(1, 120, 30'000'000);
   }
-  Measure(5);
+  const BurstFigures figures = Measure(5);
+  EXPECT_LE(figures.worst_seconds, 1.5 * 0.9);
+  EXPECT_LE(figures.moved_fraction, 0.04);
+  EXPECT_LE(figures.byte_ratio, 1.01);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CampaignTest, testing::Range(0, 12));
@@ -377,6 +394,9 @@ TEST_P(RandomTunablesTest, BalancingNeitherRepeatsNorOmits) {
   tunables_ = {.min_report_interval = draw_time(50ms),
                .idle_report_interval = 100ms + draw_time(2s),
                .averaging_time = draw_time(10s),
+               .progress_interval = draw_time(200ms),
+               .min_measurement_time = draw_time(500ms),
+               .min_transfer_speedup = 1 + ToSeconds(draw_time(1s)),
                .lateness_factor = 1 + ToSeconds(draw_time(500ms)),
                .min_gain = draw_time(100ms),
                .plan_timeout = draw_time(200ms),
@@ -391,6 +411,7 @@ TEST_P(RandomTunablesTest, BalancingNeitherRepeatsNorOmits) {
   network_.SetConditions({.min_delay = 10us, .max_delay = draw_time(15ms)});
   for (size_t round = 0; round < 6; ++round) {
     consumers_[round].processing_time = draw_time(800ms);
+    link_rates_[GetNodeId(4 + loop_.GenerateRandom() % 6)] = 1e6;
     RunBursts(5, 24, GetParam() % 2 == 0 ? 1000 : 2'000'000);
     ChangeLeader(loop_.GenerateRandom() % 4, loop_.GenerateRandom() % 4);
   }

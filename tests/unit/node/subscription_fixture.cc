@@ -165,6 +165,7 @@ Task<> SubscriptionFixture::RunPut(std::string name, uint64_t size, size_t produ
   const std::optional<NodeId> first_node = co_await QueryConsumer(request);
   if (first_node) planned_nodes_.push_back(*first_node);
   if (first_node && link_rates_.contains(*first_node)) {
+    standby_count_ += is_near(*first_node) ? 1 : 0;
     const NodeId standby_node = GetNodeId(nodes_.size());  // It has no link of its own.
     Transfer* transfer = &StartTransfer(producer, is_near(*first_node) ? standby_node : *first_node,
                                         request.object, size);

@@ -125,6 +125,7 @@ class SubscriptionFixture : public testing::Test {
   double flow_unfairness_ = 0;  // The standard deviation of the logarithm of a flow's weight.
   bool puts_wait_for_predecessor_ = false;  // Otherwise only their commits do.
   std::vector<NodeId> planned_nodes_;       // The first consumer's node of each put.
+  size_t standby_count_ = 0;                // The puts whose replica was not their delivery.
   GroupTunables tunables_;
   session::SubscribeRequest request_defaults_;  // For the options of a queue.
 
