@@ -121,6 +121,8 @@ Task<> PutTarget::PollUntilClaimed() {
 }
 
 Status PutTarget::RecordReply(const StoreReplicaReply& reply) {
+  is_busy_ = reply.is_busy;
+  if (is_busy_) return {ErrorCode::kUnavailable, "deliveries use the node's link"};
   services_.placer.RecordLoad(node(), reply.load);
   if (!request_.object.IsInline()) {
     if (!put_.entry_node) put_.entry_node = node();
@@ -159,6 +161,7 @@ void PutTarget::RecordProgress(const ReplicaProgress& progress) {
   const uint64_t new_bytes = SubtractSaturating(progress.received_bytes, state_.received_bytes);
   state_.received_bytes += new_bytes;
   if (is_hedge_) rates.hedged_bytes += new_bytes;
+  if (state_.mode == TargetMode::kRunning) rates.PayForTrials(new_bytes);
   if (state_.source == services_.view.local_node()) {
     rates.sent_bytes += new_bytes;
     put_.sent_bytes += new_bytes;
@@ -173,7 +176,9 @@ void PutTarget::RecordProgress(const ReplicaProgress& progress) {
       .sender_transfer_count = rates.transfer_count - put_.transfer_count};
   // A copy that follows its source is as fast as it can be.
   const bool may_advance = IsSourceComplete() && state_.mode != TargetMode::kPaused;
-  if (may_advance) rates.RecordRate(meter_.RecordSample(sample, rates));
+  // A client may begin its upload long after the reservation.
+  const bool is_uploading = node() == put_.entry_node && state_.received_bytes > 0;
+  if (may_advance || is_uploading) rates.RecordRate(meter_.RecordSample(sample, rates));
   const uint64_t link_bytes = sample.receiver_bytes + sample.sender_bytes;
   const bool has_queue_advanced =
       std::exchange(link_bytes_, link_bytes) < link_bytes && node() != put_.entry_node;
