@@ -113,7 +113,7 @@ struct ReportMemberRequest {
   uint32_t attempt = 0;
   std::optional<MemberDescription> description;
   MemberState state;
-  std::vector<ObjectArrival> arrivals;  // Since the last report.
+  std::vector<ObjectArrival> arrivals;   // Since the last report.
   std::vector<ObjectProgress> progress;  // Of the last advice's `expected_objects`.
   std::vector<BacklogOffer> backlog_offers;
   std::vector<NameOffer> name_offers;

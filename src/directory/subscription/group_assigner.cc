@@ -9,10 +9,6 @@
 #include "base/errors.h"
 #include "directory/subscription/name_rate.h"
 
-#include <fcntl.h> //TRACE
-#include <unistd.h> //TRACE
-#define TRACE(...) do { static int fd = getenv("GT") ? open(getenv("GT"), O_WRONLY|O_APPEND|O_CREAT, 0644) : -1; if (fd >= 0) { static auto t0 = loop_.GetTime(); std::string l = fmt::format("{:.3f} ", fmod(ToSeconds(loop_.GetTime().time_since_epoch()), 1000)) + fmt::format(__VA_ARGS__) + "\n"; (void)t0; (void)!write(fd, l.data(), l.size()); } } while (0) //TRACE
-static double K(const char* n, double d) { return getenv(n) ? atof(getenv(n)) : d; } //TRACE
 namespace rostrum {
 namespace {
 
@@ -102,7 +98,8 @@ void GroupAssigner::RecordProgress(MemberModel& member, const ReportMemberReques
     RecordTransferTime(member, time);
   }
   for (const auto& [object, age] : report.arrivals) {
-    if (plans_.contains(object)) schedule_.RecordArrival(RemovePlan(object).name, object, now - age);
+    if (plans_.contains(object))
+      schedule_.RecordArrival(RemovePlan(object).name, object, now - age);
   }
   // A move has no effect if the version's event was on its way to this member.
   for (const BacklogOffer& offer : report.backlog_offers) {
@@ -116,7 +113,8 @@ void GroupAssigner::RecordProgress(MemberModel& member, const ReportMemberReques
 
 bool GroupAssigner::AreSlowPathsCommon() const {
   constexpr double kMinShare = 0.125;
-  return static_cast<double>(schedule_.harmed_count()) > std::max(kMinShare * summary_.name_count, 1.0);
+  return static_cast<double>(schedule_.harmed_count()) >
+         std::max(kMinShare * summary_.name_count, 1.0);
 }
 
 void GroupAssigner::RecordTransferTime(const MemberModel& member, const TransferTime& time) {
@@ -129,15 +127,15 @@ void GroupAssigner::RecordTransferTime(const MemberModel& member, const Transfer
                           (time.link_seconds * summary_.median.GetNoiseFactor());
   const TimePoint now = loop_.GetTime();
   const bool is_behind = schedule_.IsBehind(time.name, now);
-  if (time.is_complete) TRACE("time {} m{} {:.2f} link {:.2f} behind {}", time.name.substr(time.name.find('/')), ToInteger(node) % 1000, time.seconds, time.link_seconds, is_behind);
   const bool is_slow = slowdown >= (is_behind ? kMinSlowdownIfBehind : kMinSlowdown);
   const bool is_harmful = is_slow && (is_behind || slowdown >= kHarmfulSlowdown);
   if (time.is_complete || is_harmful) schedule_.SetHarmed(time.name, is_harmful);
   if (time.is_complete && !is_slow) paths_.RecordFastTransfer(time.producer, node);
   if (!is_slow) return;
+  double weight = 0.375;
+  if (is_harmful) weight = AreSlowPathsCommon() ? 1 : 0.5;
   paths_.RecordSlowTransfer(time.producer, node, time.object,
-                            time.seconds / static_cast<double>(time.size),
-                            is_harmful && AreSlowPathsCommon(), now);
+                            time.seconds / static_cast<double>(time.size), weight, now);
   if (paths_.GetSecondsPerByte(time.producer, node, now) > 0 &&
       !paths_.IsProducerSlow(time.producer, now) &&
       time.seconds > PredictEvenSplit(static_cast<double>(time.size))) {
@@ -301,7 +299,6 @@ std::optional<SubscriptionId> GroupAssigner::PlanVersion(const PlanVersionReques
     if (owner != nullptr) owner->AdjustLoad(-rate, now);
     member->AdjustLoad(rate, now);
   }
-  TRACE("plan {} m{} from m{} C {:.1f} backlog {:.2f}", request.name.substr(request.name.find('/')), ToInteger(member->description().node) % 1000, owner ? ToInteger(owner->description().node) % 1000 : 0, member->GetReceiveRate() / 1e6, member->Forecast(summary_.median, now).receive_backlog);
   AddPlan(*member, request.object, {request.name, request.size, request.producer});
   schedule_.RecordPlan(request, member->id(), now);
   RecordPeakWork();
@@ -322,7 +319,8 @@ MemberModel* GroupAssigner::ExchangeName(const PlanVersionRequest& request, Memb
   };
   const Duration horizon = FromSeconds(PredictEvenSplit(static_cast<double>(request.size)));
   for (const Candidate& candidate : ListCandidates(request.name)) {
-    if (!is_suitable(*candidate.member, request.producer) || candidate.forecast.is_overdue) continue;
+    if (!is_suitable(*candidate.member, request.producer) || candidate.forecast.is_overdue)
+      continue;
     const bool is_exchanged =
         schedule_.ExchangeDueName(request, candidate.member->id(), owner.id(), horizon, now,
                                   [&](NodeId producer) { return is_suitable(owner, producer); });
@@ -361,16 +359,16 @@ double GroupAssigner::PredictEvenSplit(double size) const {
 double GroupAssigner::PredictFinish(const Candidate& candidate, NodeId producer,
                                     double size) const {
   const double path_seconds =
-      size * paths_.GetSecondsPerByte(producer, candidate.member->description().node,
-                                      loop_.GetTime());
+      size *
+      paths_.GetSecondsPerByte(producer, candidate.member->description().node, loop_.GetTime());
   return std::max(candidate.forecast.PredictFinish(1, size),
                   path_seconds + candidate.forecast.speeds.service_seconds);
 }
 
 void GroupAssigner::AddUpcomingWork(Candidate& candidate, std::string_view name,
                                     double even_split) const {
-  const Work work = schedule_.PredictWork(candidate.member->id(), name, FromSeconds(even_split),
-                                          loop_.GetTime());
+  const Work work =
+      schedule_.PredictWork(candidate.member->id(), name, FromSeconds(even_split), loop_.GetTime());
   candidate.forecast.AddWork(work.version_count, work.byte_count);
 }
 
@@ -392,12 +390,10 @@ MemberModel* GroupAssigner::ChoosePlannedMember(const PlanVersionRequest& reques
     AddUpcomingWork(candidate, request.name, even_split);
     const double finish = PredictFinish(candidate, request.producer, size);
     // A put that has waited for the member's link is late already.
-    const bool has_waited =
-        schedule_.HasWaited(request.name, now) &&
-        !paths_.WasSlow(request.producer, owner->description().node);
+    const bool has_waited = schedule_.HasWaited(request.name, now) &&
+                            !paths_.WasSlow(request.producer, owner->description().node);
     const double lateness_factor =
         has_waited ? 1 : tunables_.lateness_factor * std::exp(2 * summary_.median.receive_noise);
-    TRACE("  owner finish {:.2f} even {:.2f} waited {}", finish, even_split, lateness_factor == 1);
     if (finish <= lateness_factor * even_split) return owner;
     const double median_cost = MemberForecast{summary_.median}.GetCost(size);
     max_finish = predict_finish(candidate) - std::max(min_gain, median_cost / 2);
@@ -476,12 +472,10 @@ void GroupAssigner::MoveLateTransfers(MemberModel& source, std::vector<NameMove>
                              !view_.IsDegraded(transfer.producer);
     if (remaining_seconds == 0 || !(transfer.is_committed || can_restart)) continue;
     MemberModel* const destination = ChooseTransferDestination(source, transfer, remaining_seconds);
-    if (destination) TRACE("late {} m{} rx {:.2f} left {:.2f} committed {} -> m{}", transfer.name.substr(transfer.name.find('/')), ToInteger(source.description().node) % 1000, transfer.received_bytes / 1e6, remaining_seconds, transfer.is_committed, destination ? ToInteger(destination->description().node) % 1000 : 0);
     if (destination == nullptr) continue;
     const TransferTime time = link.MeasureTransfer(object, remaining_seconds, now);
     paths_.RecordSlowTransfer(time.producer, source.description().node, object,
-                              time.seconds / static_cast<double>(time.size), /*is_certain=*/true,
-                              now);
+                              time.seconds / static_cast<double>(time.size), /*weight=*/1, now);
     moves.push_back({transfer.name, destination->id(), /*includes_backlog=*/true, object});
     RecordRelief(source);
     MovePlan(object, *destination);
@@ -498,9 +492,10 @@ MemberModel* GroupAssigner::ChooseTransferDestination(MemberModel& source,
   const auto size = static_cast<double>(transfer.size);
   const double even_split = PredictEvenSplit(size);
   // The received bytes may have to pass the same bottleneck again.
-  const double discarded_seconds = ToSeconds(now - transfer.start_time) * static_cast<double>(transfer.received_bytes) / size;
-  const double source_finish =
-      remaining_seconds - discarded_seconds + source.Forecast(summary_.median, now).speeds.service_seconds;
+  const double discarded_seconds =
+      ToSeconds(now - transfer.start_time) * static_cast<double>(transfer.received_bytes) / size;
+  const double source_finish = remaining_seconds - discarded_seconds +
+                               source.Forecast(summary_.median, now).speeds.service_seconds;
   const double margin = tunables_.min_transfer_speedup * summary_.median.GetNoiseFactor() - 1;
   MemberModel* destination = nullptr;
   double min_finish = std::numeric_limits<double>::infinity();
@@ -509,7 +504,7 @@ MemberModel* GroupAssigner::ChooseTransferDestination(MemberModel& source,
     // If every link lags, the cause is not the member.
     if (candidate.member == &source || candidate.forecast.is_overdue ||
         !candidate.member->link().IsOnPaceSince(
- std::min(source.link().on_pace_time(), now - tunables_.min_measurement_time)) ||
+            std::min(source.link().on_pace_time(), now - tunables_.min_measurement_time)) ||
         (is_near && !transfer.is_committed)) {
       continue;
     }
@@ -574,7 +569,6 @@ void GroupAssigner::MoveBacklog(MemberModel& source, const std::vector<BacklogOf
     }
     if (destination == nullptr) continue;
     moves.push_back({offer.name, destination->id(), /*includes_backlog=*/true});
-    TRACE("backlog {} m{} -> m{} missing {}", offer.name.substr(offer.name.find('/')), ToInteger(source.description().node) % 1000, ToInteger(destination->description().node) % 1000, offer.is_missing);
     RecordRelief(source);
     schedule_.MoveName(offer.name, destination->id());
     if (is_planned) MovePlan(offer.first_object, *destination);
@@ -617,7 +611,11 @@ void GroupAssigner::MoveNames(MemberModel& source, const std::vector<NameOffer>&
     comparison_count += candidates.size();
     // Plans correct smaller differences, from the finish times that these loads only stand for.
     // During a burst, the loads and weights are in flux.
-    const double max_load = source.GetRelativeLoad() * (is_receiving || now < schedule_known_time_ || schedule_.IsPeriodic(offer.name, now) ? 0 : max_planned_load_ratio);
+    const double max_load =
+        source.GetRelativeLoad() *
+        (is_receiving || now < schedule_known_time_ || schedule_.IsPeriodic(offer.name, now)
+             ? 0
+             : max_planned_load_ratio);
     std::erase_if(candidates, [&](const Candidate& candidate) {
       return candidate.member->IsOnProbation(now) || candidate.forecast.is_overdue ||
              (candidate.member->HasRecentPlan(now) &&
@@ -630,7 +628,6 @@ void GroupAssigner::MoveNames(MemberModel& source, const std::vector<NameOffer>&
            const bool is_near = IsInDomainOf(*candidate.member, offer.producer);
            return candidate.member->GetRelativeLoad(rate * (is_near ? 1.5 : 1));
          }).member;
-    TRACE("name {} m{} -> m{}", offer.name.substr(offer.name.find('/')), ToInteger(source.description().node) % 1000, ToInteger(destination.description().node) % 1000);
     moves.push_back({offer.name, destination.id()});
     schedule_.MoveName(offer.name, destination.id());
     source.AdjustLoad(-rate, now);

@@ -71,7 +71,7 @@ class GroupAssigner {
   void AddPlan(MemberModel& member, ObjectId object, PlannedTransfer transfer);
   PlannedTransfer RemovePlan(ObjectId object);
   void RecordProgress(MemberModel& member, const ReportMemberRequest& report);
-  // Otherwise one slow transfer may be chance, and a path needs a second one to count as slow.
+  // Otherwise one slow transfer may be chance, and a path needs further ones to count as slow.
   bool AreSlowPathsCommon() const;
   void RecordTransferTime(const MemberModel& member, const TransferTime& time);
   // An unavailable member gets a name only if no other matches it.
@@ -122,7 +122,7 @@ class GroupAssigner {
   TimePoint schedule_known_time_;  // Until then, `schedule_` may lack a former assigner's names.
   uint64_t completion_count_ = 0;
   double typical_size_ = 0;  // Of the planned versions.
-  Work work_;  // The bytes are those of the planned versions.
+  Work work_;                // The bytes are those of the planned versions.
   // In the current and the previous period with plans. At first, any name may be part of a burst.
   std::array<Work, 2> peak_work_{Work{INFINITY, INFINITY}};
   TimePoint peak_period_end_;

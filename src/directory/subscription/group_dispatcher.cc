@@ -255,7 +255,8 @@ std::optional<NodeId> GroupDispatcher::FindConsumer(const FindConsumersRequest& 
   }
   if (member == nullptr) return std::nullopt;
   if (request.object != ObjectId{}) {
-    plans_[request.object] = {member->subscriber.spec().id, request.producer, loop_.MakeDeadline(kPlanLifetime)};
+    plans_[request.object] = {member->subscriber.spec().id, request.producer,
+                              loop_.MakeDeadline(kPlanLifetime)};
     if (advised_member) member->subscriber.AnnouncePlan();
   }
   return member->subscriber.node();

@@ -50,9 +50,10 @@ struct GroupTunables {
   }
 
   Status Validate() const {
-    const Duration min_duration = std::min(
-        {min_report_interval, report_interval_per_member, idle_report_interval, averaging_time,
-         progress_interval, min_measurement_time, min_gain, plan_timeout, min_queue_time, probation_time, max_handover_wait});
+    const Duration min_duration =
+        std::min({min_report_interval, report_interval_per_member, idle_report_interval,
+                  averaging_time, progress_interval, min_measurement_time, min_gain, plan_timeout,
+                  min_queue_time, probation_time, max_handover_wait});
     if (min_duration > Duration::zero() && max_queue_time >= min_queue_time &&
         lateness_factor >= 1 && overdue_factor >= 1 && min_transfer_speedup >= 1) {
       return {};

@@ -39,7 +39,8 @@ void MemberModel::SetState(const MemberState& state, uint64_t group_completion_c
 }
 
 void MemberModel::ForgetOutdatedSpeeds(uint64_t min_group_completion_count, TimePoint now) {
-  if (state_.busy_time || !link_.transfers().empty() || now < completion_time_ + tunables_.probation_time ||
+  if (state_.busy_time || !link_.transfers().empty() ||
+      now < completion_time_ + tunables_.probation_time ||
       group_completion_count_ >= min_group_completion_count) {
     return;
   }
@@ -92,8 +93,8 @@ void MemberModel::RecordRelief(bool had_fair_share, TimePoint now) {
 }
 
 MemberSpeeds MemberModel::GetOwnSpeeds() const {
-  return {has_current_speeds_ ? ToSeconds(state_.service_time) : 0,
-          link_.GetSecondsPerByte(), ToSeconds(state_.min_hold_time), link_.noise()};
+  return {has_current_speeds_ ? ToSeconds(state_.service_time) : 0, link_.GetSecondsPerByte(),
+          ToSeconds(state_.min_hold_time), link_.noise()};
 }
 
 MemberForecast MemberModel::Forecast(const MemberSpeeds& median, TimePoint now) const {
@@ -103,8 +104,10 @@ MemberForecast MemberModel::Forecast(const MemberSpeeds& median, TimePoint now) 
   if (service_seconds == 0) service_seconds = median.service_seconds;
   // The first samples include the start of the connections.
   constexpr double kFirstSampleError = 0.25;
-  const double noise_factor = std::max(median.GetNoiseFactor(),
-      1 + kFirstSampleError / std::pow(std::max(static_cast<double>(link_.sample_count()), 1.0), 2));
+  const double noise_factor =
+      std::max(median.GetNoiseFactor(),
+               1 + kFirstSampleError /
+                       std::pow(std::max(static_cast<double>(link_.sample_count()), 1.0), 2));
   if (seconds_per_byte == 0) {
     seconds_per_byte = median.seconds_per_byte;
   } else if (median.seconds_per_byte > 0) {

@@ -24,10 +24,16 @@ const PutSchedule::Entry* PutSchedule::FindEntry(std::string_view name) const {
   return entry == entries_.end() ? nullptr : &entry->second;
 }
 
-void PutSchedule::RecordPlan(const PlanVersionRequest& request, SubscriptionId member, TimePoint now) {
+void PutSchedule::RecordPlan(const PlanVersionRequest& request, SubscriptionId member,
+                             TimePoint now) {
   const std::string& name = request.name;
   const uint64_t name_hash = HashText(name);
-  Entry entry{.member = member, .object = request.object, .size = request.size, .producer = request.producer, .plan_time = now, .is_behind = HasWaited(name, now)};
+  Entry entry{.member = member,
+              .object = request.object,
+              .size = request.size,
+              .producer = request.producer,
+              .plan_time = now,
+              .is_behind = HasWaited(name, now)};
   if (const Entry* previous = FindEntry(name)) {
     entry.interval = latest_interval_ = now - previous->plan_time;
     entries_by_member_.erase(MakeMemberKey(name_hash, *previous));
@@ -38,7 +44,8 @@ void PutSchedule::RecordPlan(const PlanVersionRequest& request, SubscriptionId m
 }
 
 void PutSchedule::RecordArrival(std::string_view name, ObjectId object, TimePoint now) {
-  if (Entry* entry = FindEntry(name); entry != nullptr && entry->object == object) entry->arrival_time = now;
+  if (Entry* entry = FindEntry(name); entry != nullptr && entry->object == object)
+    entry->arrival_time = now;
 }
 
 void PutSchedule::MoveName(std::string_view name, SubscriptionId member) {
@@ -79,13 +86,14 @@ void PutSchedule::RemoveExpiredEntries(TimePoint now) {
 
 bool PutSchedule::IsPeriodic(std::string_view name, TimePoint now) const {
   const Entry* entry = FindEntry(name);
-  return entry != nullptr &&
-         (!entry->arrival_time || now < entry->plan_time + 3 * entry->interval.value_or(Duration()));
+  return entry != nullptr && (!entry->arrival_time ||
+                              now < entry->plan_time + 3 * entry->interval.value_or(Duration()));
 }
 
 bool PutSchedule::HasWaited(std::string_view name, TimePoint now) const {
   const Entry* entry = FindEntry(name);
-  return entry != nullptr && now - entry->arrival_time.value_or(now) < (now - entry->plan_time) / 16;
+  return entry != nullptr &&
+         now - entry->arrival_time.value_or(now) < (now - entry->plan_time) / 16;
 }
 
 bool PutSchedule::IsBehind(std::string_view name, TimePoint now) const {

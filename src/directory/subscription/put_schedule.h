@@ -7,6 +7,7 @@
 #include <string_view>
 #include <tuple>
 
+#include "base/clock.h"
 #include "protocol/group_messages.h"
 
 namespace rostrum {
@@ -28,8 +29,8 @@ class PutSchedule {
   size_t harmed_count() const { return harmed_names_.size(); }
   // The name's next put is expected to go to another member.
   void MarkLeaving(std::string_view name);
-  // Gives `destination` a name of `source` that is due, is as large as `request`, and whose producer
-  // passes `filter`. Returns false if there is none.
+  // Gives `destination` a name of `source` that is due, is as large as `request`, and whose
+  // producer passes `filter`. Returns false if there is none.
   bool ExchangeDueName(const PlanVersionRequest& request, SubscriptionId source,
                        SubscriptionId destination, Duration horizon, TimePoint now,
                        const std::function<bool(NodeId)>& filter);

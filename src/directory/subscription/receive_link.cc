@@ -17,7 +17,8 @@ double ReceiveLink::GetSecondsPerByte() const {
   const double seconds_per_byte = meter_.GetSecondsPerUnit();
   const double rate = sample_ ? sample_->rate : 0;
   const bool is_faster =
-      rate > 0 && (seconds_per_byte == 0 || rate * seconds_per_byte > kMinCapacityGain * std::exp(2 * noise_));
+      rate > 0 &&
+      (seconds_per_byte == 0 || rate * seconds_per_byte > kMinCapacityGain * std::exp(2 * noise_));
   return is_faster ? 1 / rate : seconds_per_byte;
 }
 
@@ -133,7 +134,8 @@ void ReceiveLink::ExtendSample(TimePoint end_time) {
   }
   uint64_t byte_count = link_bytes_ - sample_->link_bytes_at_start;
   for (const PlannedTransfer& transfer : transfers_ | std::views::values) {
-    if (transfer.is_running) byte_count = std::max<uint64_t>(byte_count, ChooseChunkSize(transfer.size) / 2);
+    if (transfer.is_running)
+      byte_count = std::max<uint64_t>(byte_count, ChooseChunkSize(transfer.size) / 2);
   }
   const double rate = static_cast<double>(byte_count) / ToSeconds(time);
   sample_->max_rate = std::max(sample_->max_rate, rate);
@@ -156,7 +158,8 @@ void ReceiveLink::FinishSample(TimePoint now) {
   unconfirmed_sample_ = {};
   if (seconds_per_byte > 0) {
     const double deviation = std::abs(std::log(sample.rate * seconds_per_byte));
-    const double min_change = sample.rate * seconds_per_byte > 1 ? kMinCapacityGain : kMinCapacityLoss;
+    const double min_change =
+        sample.rate * seconds_per_byte > 1 ? kMinCapacityGain : kMinCapacityLoss;
     if (deviation > std::log(min_change) + 2 * noise_) meter_.ForgetSamples();
     noise_ += kNoiseSampleWeight * (deviation - noise_);
   }
@@ -198,16 +201,23 @@ double ReceiveLink::PredictOverdueRemainder(const PlannedTransfer& transfer, Tim
          static_cast<double>(transfer.received_bytes + ChooseChunkSize(transfer.size));
 }
 
-TransferTime ReceiveLink::MeasureTransfer(ObjectId object, double remaining_seconds, TimePoint now) const {
+TransferTime ReceiveLink::MeasureTransfer(ObjectId object, double remaining_seconds,
+                                          TimePoint now) const {
   const PlannedTransfer& transfer = transfers_.at(object);
   // Later transfers that overtake it explain nothing.
-  const uint64_t byte_count = std::min(transfer.max_concurrent_bytes,
-      link_bytes_ - transfer.link_bytes_at_start + transfer.GetMissingBytes());
+  const uint64_t byte_count =
+      std::min(transfer.max_concurrent_bytes,
+               link_bytes_ - transfer.link_bytes_at_start + transfer.GetMissingBytes());
   // One sample may come from slow paths alone. Their producers add no second one.
   const double own_seconds_per_byte = sample_count_ > 1 ? GetSecondsPerByte() : 0;
-  return {object, transfer.name, transfer.size, transfer.producer,
-          ToSeconds(now - transfer.start_time) + remaining_seconds,
-          static_cast<double>(byte_count) * std::max(reference_seconds_per_byte_, own_seconds_per_byte), transfer.GetMissingBytes() == 0};
+  return {
+      object,
+      transfer.name,
+      transfer.size,
+      transfer.producer,
+      ToSeconds(now - transfer.start_time) + remaining_seconds,
+      static_cast<double>(byte_count) * std::max(reference_seconds_per_byte_, own_seconds_per_byte),
+      transfer.GetMissingBytes() == 0};
 }
 
 }  // namespace rostrum

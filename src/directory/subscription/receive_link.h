@@ -78,12 +78,11 @@ class ReceiveLink {
   bool IsOnPaceSince(TimePoint time) const { return on_pace_time_ > time || missing_bytes_ == 0; }
   // Returns an upper bound of the bytes per second since `on_pace_time`.
   double GetLaggingRate(TimePoint now) const;
-  // Returns the seconds that a transfer needs at its rate so far, once the link could have completed
-  // it and all concurrent ones. Until then, it returns 0.
+  // Returns the seconds that a transfer needs at its rate so far, once the link could have
+  // completed it and all concurrent ones. Until then, it returns 0.
   double PredictOverdueRemainder(const PlannedTransfer& transfer, TimePoint now) const;
   // Returns the time of a transfer that would end after `remaining_seconds`.
-  TransferTime MeasureTransfer(ObjectId object, double remaining_seconds,
-                               TimePoint now) const;
+  TransferTime MeasureTransfer(ObjectId object, double remaining_seconds, TimePoint now) const;
   double reference_seconds_per_byte() const { return reference_seconds_per_byte_; }
 
  private:

@@ -18,24 +18,25 @@ void SlowPaths::RecordFastTransfer(NodeId producer, NodeId member_node) {
                 [&](const Path& path) { return path.member_node == member_node; });
 }
 
-void SlowPaths::RecordSlowTransfer(NodeId producer, NodeId member_node, ObjectId object, double seconds_per_byte,
-                                   bool is_certain, TimePoint now) {
+void SlowPaths::RecordSlowTransfer(NodeId producer, NodeId member_node, ObjectId object,
+                                   double seconds_per_byte, double weight, TimePoint now) {
   auto& [paths, failure_count, failure_time] = producers_[producer];
-  Path path{member_node, object, seconds_per_byte, is_certain, now};
-  bool was_confirmed = false;
-  if (const auto previous = std::ranges::find(paths, member_node, &Path::member_node);
-      previous != paths.end()) {
-    was_confirmed = previous->is_confirmed;
-    path.is_confirmed |= was_confirmed || previous->object != object;
-    if (!is_certain && previous->object != object) {
-      path.seconds_per_byte = std::min(seconds_per_byte, previous->seconds_per_byte);
-    }
-    paths.erase(previous);
+  Path previous;
+  if (const auto entry = std::ranges::find(paths, member_node, &Path::member_node);
+      entry != paths.end()) {
+    previous = *entry;
+    paths.erase(entry);
   } else if (paths.size() == kMaxPathsPerProducer) {
     paths.erase(paths.begin());
   }
+  Path path{member_node, object, seconds_per_byte, weight, now, previous.earlier_weight};
+  if (previous.object == object) {
+    path.weight = std::max(weight, previous.weight);
+  } else {
+    path.earlier_weight += previous.weight;
+  }
   paths.push_back(path);
-  if (!path.is_confirmed || was_confirmed) return;
+  if (!path.IsConfirmed() || previous.IsConfirmed()) return;
   ++failure_count;
   failure_time = now;
 }
@@ -56,7 +57,7 @@ double SlowPaths::GetSecondsPerByte(NodeId producer, NodeId member_node, TimePoi
   const std::vector<Path>& paths = entry->second.paths;
   if (IsProducerSlow(producer, now)) return paths.back().seconds_per_byte;
   const auto path = std::ranges::find(paths, member_node, &Path::member_node);
-  return path != paths.end() && path->is_confirmed ? path->seconds_per_byte : 0;
+  return path != paths.end() && path->IsConfirmed() ? path->seconds_per_byte : 0;
 }
 
 bool SlowPaths::WasSlow(NodeId producer, NodeId member_node) const {

@@ -18,10 +18,10 @@ class SlowPaths {
   explicit SlowPaths(const GroupTunables& tunables) : tunables_(tunables) {}
 
   void RecordFastTransfer(NodeId producer, NodeId member_node);
-  // Unless `is_certain`, the path counts as slow only after its second slow transfer in a row.
-  // A further call for the same `object` corrects the time.
-  void RecordSlowTransfer(NodeId producer, NodeId member_node, ObjectId object, double seconds_per_byte,
-                          bool is_certain, TimePoint now);
+  // A path counts as slow once the `weight` of its consecutive slow transfers adds up to 1. A
+  // further call for the same `object` corrects the earlier one.
+  void RecordSlowTransfer(NodeId producer, NodeId member_node, ObjectId object,
+                          double seconds_per_byte, double weight, TimePoint now);
   void RemoveExpiredEntries(TimePoint now);
 
   // Returns the least time for a byte that is expected on the path, or 0.
@@ -35,11 +35,14 @@ class SlowPaths {
 
  private:
   struct Path {
+    bool IsConfirmed() const { return earlier_weight + weight >= 1; }
+
     NodeId member_node{};
-    ObjectId object;
+    ObjectId object{};  // Of the latest transfer, like the next three.
     double seconds_per_byte = 0;
-    bool is_confirmed = false;
-    TimePoint update_time;
+    double weight = 0;
+    TimePoint update_time{};
+    double earlier_weight = 0;
   };
   struct Producer {
     std::vector<Path> paths;  // The most recently updated one is last.

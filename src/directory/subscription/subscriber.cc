@@ -460,7 +460,8 @@ bool Subscriber::HasUpdate(const EventBatch& batch) const {
          batch.progress != last_summary_.progress ||
          batch.holds_unacknowledged != last_summary_.holds_unacknowledged ||
          !batch.acknowledgements.empty() || !batch.withheld_names.empty() ||
-         !batch.held_events.empty() || batch.has_new_plan || batch.change_count != last_summary_.change_count ||
+         !batch.held_events.empty() || batch.has_new_plan ||
+         batch.change_count != last_summary_.change_count ||
          IsSignificantChange(last_summary_.shard_load, batch.shard_load, batch.shard_load);
 }
 

@@ -405,7 +405,8 @@ Result<Subscriber*> SubscriberTable::FindRequester(const FetchEventsRequest& req
   return &entry->second;
 }
 
-std::vector<std::pair<NodeId, ObjectId>> SubscriberTable::AcceptRequest(Subscriber& subscriber, const FetchEventsRequest& request) {
+std::vector<std::pair<NodeId, ObjectId>> SubscriberTable::AcceptRequest(
+    Subscriber& subscriber, const FetchEventsRequest& request) {
   const FetchEventsRequest& previous = subscriber.last_request();
   const bool has_begun_awaiting_end = !previous.is_awaiting_end && request.is_awaiting_end;
   const Subscriber::RequestEffects effects = subscriber.AcceptRequest(request, loop_.GetTime());

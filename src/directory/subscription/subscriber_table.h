@@ -52,7 +52,8 @@ class SubscriberTable : public ShardSubscriptions {
   // Fails with kNotFound for an unknown token, and with kCancelled if `request` is superseded.
   Result<Subscriber*> FindRequester(const FetchEventsRequest& request);
   // Returns the puts whose consumers have changed, by their producers.
-  std::vector<std::pair<NodeId, ObjectId>> AcceptRequest(Subscriber& subscriber, const FetchEventsRequest& request);
+  std::vector<std::pair<NodeId, ObjectId>> AcceptRequest(Subscriber& subscriber,
+                                                         const FetchEventsRequest& request);
   // Returns no value if there is nothing new to send, unless `is_required`.
   std::optional<EventBatch> BuildBatch(Subscriber& subscriber, bool is_required);
 

@@ -178,7 +178,8 @@ TimePoint GroupMember::GetNextReportTime() const {
       interval = std::min(interval,
                           std::max(advice_.median_service_time / 8, tunables_.min_queue_time / 2));
     }
-    if (!advice_.expected_objects.empty()) interval = std::min(interval, tunables_.progress_interval);
+    if (!advice_.expected_objects.empty())
+      interval = std::min(interval, tunables_.progress_interval);
     return report_time_ + interval;
   }
   const bool has_unreported_work =

@@ -92,7 +92,8 @@ std::vector<BacklogOffer> SubscriptionQueue::ListBacklogOffers(size_t max_count,
          .byte_count = queue.large_bytes,
          .wait_time = wait_time,
          .is_missing = head.IsLarge() && !head.has_arrived && head.event.move_count == 0,
- .first_object = head.IsLarge() && !head.has_arrived ? head.event.record->object.id : ObjectId{}});
+         .first_object =
+             head.IsLarge() && !head.has_arrived ? head.event.record->object.id : ObjectId{}});
   }
   next_offered_name_ = entry == names_.end() ? "" : entry->first;
   return offers;

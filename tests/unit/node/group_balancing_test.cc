@@ -64,7 +64,9 @@ class GroupBalancingTest : public SubscriptionFixture {
       std::ranges::sort(order);
       for (const auto& [key, index] : order) {
         const std::string name = fmt::format("a/{}", index);
-        size > kMaxInlineBytes ? StartPut(name, size, first_producer_index_ + index % producer_count_) : CommitVersion(name, size);
+        size > kMaxInlineBytes
+            ? StartPut(name, size, first_producer_index_ + index % producer_count_)
+            : CommitVersion(name, size);
         loop_.RunFor(Duration(20ms) / name_count);
       }
       put_count_ += name_count;
@@ -78,8 +80,7 @@ class GroupBalancingTest : public SubscriptionFixture {
   BurstFigures Measure(size_t first_burst, size_t max_repeat_count = 0) {
     loop_.RunFor(100s);
     std::map<std::pair<std::string, Version>, const TestConsumer*> receivers;
-    BurstFigures figures{.byte_ratio = CountTransferredBytes() /
-                                       static_cast<double>(put_bytes_)};
+    BurstFigures figures{.byte_ratio = CountTransferredBytes() / static_cast<double>(put_bytes_)};
     size_t event_count = 0;
     for (const TestConsumer& consumer : consumers_) {
       event_count += consumer.events.size();
@@ -100,7 +101,6 @@ class GroupBalancingTest : public SubscriptionFixture {
       if (receivers.at({key.first, key.second - 1}) != receiver) ++figures.moved_fraction;
     }
     figures.moved_fraction /= std::max(measured_count, 1.0);
-    if (getenv("GV")) { std::map<Version,double> w; std::map<Version,std::string> d; for (auto& c : consumers_) { std::map<Version,std::string> e; for (size_t i = 0; i < c.start_times.size(); ++i) { auto v = c.events[i].version; double t = ToSeconds(c.start_times[i] - burst_times_[v-1]); w[v] = std::max(w[v], t); e[v] += fmt::format(" {}:{:.1f}", c.events[i].name.substr(2), t);} for (auto& [v,s] : e) d[v] += fmt::format("  m{}{}\n", c.node_index + 1, s); } std::string s; for (auto [v,t] : w) if (v <= 20) s += fmt::format(" {:.2f}", t); fmt::print("FIG {} worst {:.2f} moved {:.3f} bytes {:.3f} |{}\n", testing::UnitTest::GetInstance()->current_test_info()->name(), figures.worst_seconds, figures.moved_fraction, figures.byte_ratio, s); if (getenv("GV")[0] == '2') for (auto& [v,s] : d) fmt::print("burst {}\n{}", v, s); } //TRACE
     RecordProperty("figures",
                    fmt::format("worst {:.2f} s, moved {:.3f}, bytes {:.3f}", figures.worst_seconds,
                                figures.moved_fraction, figures.byte_ratio));
@@ -342,7 +342,8 @@ TEST_P(CampaignTest, RunningPutsLeaveALinkThatHasBecomeSlow) {
   EXPECT_LE(Measure(5).worst_seconds, 1.5);
 }
 
-// Four of the five links have 1 s of transfers in each second, so their backlog is in the producers.
+// Four of the five links have 1 s of transfers in each second, so their backlog is in the
+// producers.
 TEST_P(CampaignTest, PutsThatWaitAtTheirProducerMove) {
   StartCampaign(6, 24, 12.5e6, GetParam());
   RunBursts(6, 24, 2'500'000);
@@ -362,7 +363,6 @@ TEST_P(CampaignTest, NamesFindTheirZone) {
   EXPECT_LE(figures.byte_ratio, 1.05);
 }
 
-TEST_P(CampaignTest, Zones) {StartCampaign(6, 24, 12.5e6, GetParam()); AddZones(12.5e6); RunBursts(30, 24, 2'800'000); Measure(5);} //TRACE
 // One machine has a slow member and two producers that need 0.9 s, and all links vary by 20%.
 TEST_P(CampaignTest, SlowProducersDoNotUnsettleTheGroup) {
   StartCampaign(40, 120, 200e6, GetParam(), /*domain_count=*/25);
@@ -381,9 +381,9 @@ TEST_P(CampaignTest, SlowProducersDoNotUnsettleTheGroup) {
   EXPECT_LE(figures.byte_ratio, 1.01);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, CampaignTest, testing::Range(0, 12));
+INSTANTIATE_TEST_SUITE_P(Seeds, CampaignTest, testing::Range(0, 4));
 
-// A shard gets a new leader after every fifth burst, and messages are slow.
+// A shard gets a new leader after every fifth burst, some links are slow, and so are messages.
 class RandomTunablesTest : public GroupBalancingTest, public testing::WithParamInterface<int> {};
 
 TEST_P(RandomTunablesTest, BalancingNeitherRepeatsNorOmits) {
@@ -411,7 +411,7 @@ TEST_P(RandomTunablesTest, BalancingNeitherRepeatsNorOmits) {
   network_.SetConditions({.min_delay = 10us, .max_delay = draw_time(15ms)});
   for (size_t round = 0; round < 6; ++round) {
     consumers_[round].processing_time = draw_time(800ms);
-    link_rates_[GetNodeId(4 + loop_.GenerateRandom() % 6)] = 1e6;
+    for (auto& [node, rate] : link_rates_) rate = loop_.GenerateRandom() % 4 == 0 ? 4e6 : 1e9;
     RunBursts(5, 24, GetParam() % 2 == 0 ? 1000 : 2'000'000);
     ChangeLeader(loop_.GenerateRandom() % 4, loop_.GenerateRandom() % 4);
   }

@@ -306,7 +306,8 @@ void SubscriptionFixture::ResumeOnNode(TestConsumer& consumer, size_t node_index
   ObjectAccess access{
       std::bind_front(&SubscriptionFixture::OpenObject, this, GetNodeId(node_index)),
       std::bind_front(&SubscriptionFixture::PrefetchObject, this, GetNodeId(node_index)), kGiB};
-  access.get_received_bytes = std::bind_front(&SubscriptionFixture::GetReceivedBytes, this, GetNodeId(node_index));
+  access.get_received_bytes =
+      std::bind_front(&SubscriptionFixture::GetReceivedBytes, this, GetNodeId(node_index));
   consumer.node_index = node_index;
   consumer.feed = std::make_unique<SubscriptionFeed>(node.rpc, node.view, node.leaders,
                                                      std::move(access), tunables_);

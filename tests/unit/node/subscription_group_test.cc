@@ -80,15 +80,25 @@ TEST_P(GroupBalanceTest, PlannedAssignmentIsEvenFromTheFirstBurstAndSticky) {
   const size_t even_count = shape.name_count / shape.member_count;
   StartCluster(shape.member_count, shape.shard_count, shape.domain_count);
   StartMembers(shape.member_count, "a/*");
-  const auto receivers = RunPeriod(shape.name_count, /*asks_for_plans=*/true);
-  EXPECT_EQ(RunPeriod(shape.name_count, /*asks_for_plans=*/true), receivers);
+  const auto first_receivers = RunPeriod(shape.name_count, /*asks_for_plans=*/true);
   EXPECT_THAT(GetEventCounts(), Each(even_count));
-  const auto same_domain_count = std::ranges::count_if(receivers, [&](const auto& entry) {
+  const auto is_in_producer_domain = [&](const auto& entry) {
     return std::stoul(entry.first.substr(2)) % shape.domain_count ==
            entry.second % shape.domain_count;
-  });
+  };
+  const auto same_domain_count = std::ranges::count_if(first_receivers, is_in_producer_domain);
   RecordProperty("same_domain_count", std::to_string(same_domain_count));
   EXPECT_LE(same_domain_count, shape.name_count / shape.domain_count / 2);
+
+  // Only such names move, each in exchange for one other.
+  const auto receivers = RunPeriod(shape.name_count, /*asks_for_plans=*/true);
+  EXPECT_THAT(GetEventCounts(), Each(even_count));
+  const auto has_moved = [&](const auto& entry) {
+    return first_receivers.at(entry.first) != entry.second;
+  };
+  EXPECT_LE(std::ranges::count_if(receivers, has_moved),
+            2 * (same_domain_count - std::ranges::count_if(receivers, is_in_producer_domain)));
+  EXPECT_EQ(RunPeriod(shape.name_count, /*asks_for_plans=*/true), receivers);
 
   for (size_t shard = 0; shard < shape.shard_count; ++shard) ChangeLeader(shard, shard + 1);
   EXPECT_EQ(RunPeriod(shape.name_count), receivers);
