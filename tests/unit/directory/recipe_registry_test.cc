@@ -83,6 +83,19 @@ TEST_F(RecipeRegistryTest, NewLeaderCountsACheckThatEndedDuringTheElection) {
   EXPECT_EQ(GetShardStatus().recipes.at("recipe").worker_domain_count, 1);
 }
 
+TEST_F(RecipeRegistryTest, WorkerThatLeavesItsNodeIsAwaitedForTheFailureTimeout) {
+  const auto report_for = [&](Duration duration, std::optional<NodeId> node) {
+    for (const TimePoint end_time = loop_.MakeDeadline(duration); !loop_.HasPassed(end_time);)
+      EXPECT_TRUE(CallShard(ReportWorkerRequest{{}, executor_, node}).ok());
+    return *CallShard(RecipeStatusRequest{.recipe = "recipe"});
+  };
+  EXPECT_FALSE(report_for(seconds(5), kWorkerNode).is_discovering_workers);
+  EXPECT_TRUE(report_for(seconds(3), std::nullopt).is_discovering_workers);
+  const RecipeStatus status = report_for(seconds(2), std::nullopt);
+  EXPECT_FALSE(status.is_discovering_workers);
+  EXPECT_EQ(status.worker_domain_count, 0);
+}
+
 TEST_F(RecipeRegistryTest, OneOutputCanBeRegeneratedTwice) {
   EXPECT_EQ(PollRegeneration(), JobOutcome::kPending);
   EXPECT_TRUE(SendReport(executor_).job);

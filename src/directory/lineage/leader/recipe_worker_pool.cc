@@ -44,6 +44,7 @@ bool RecipeWorkerPool::RemoveExpiredEntries() {
 
 void RecipeWorkerPool::DescribePool(RecipeStatus& status) const {
   verifier_.DescribeWorkers(status);
+  status.is_discovering_workers |= workers_.HasReconnectingWorker();
   status.has_regenerations = !regenerations_.empty();
 }
 

@@ -19,13 +19,24 @@ const RecipeRow& WorkerTable::GetRecipeRow() const {
   return entry == recipes.end() ? kUnknownRecipe : entry->second;
 }
 
+bool WorkerTable::HasReconnectingWorker() const {
+  return std::ranges::any_of(entries_, [this](const auto& entry) {
+    const WorkerEntry& worker = entry.second;
+    return !worker.node && !context_.loop().HasPassed(worker.reconnection_deadline) &&
+           IsServing(worker) && GetRecipeRow().worker_trust.contains(worker.id);
+  });
+}
+
 Result<WorkerEntry*> WorkerTable::RenewWorker(const WorkerReport& report,
                                               std::optional<NodeId> node) {
   if (entries_.size() >= kMaxWorkerCount && !entries_.contains(report.worker)) {
     return MakeError(ErrorCode::kBackpressure, "recipe {:?} is at its limit of {} workers", recipe_,
                      kMaxWorkerCount);
   }
+  const bool is_new = !entries_.contains(report.worker);
   WorkerEntry& worker = entries_[report.worker];
+  if (is_new || worker.node)
+    worker.reconnection_deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
   worker.id = report.worker;
   worker.node = node;
   worker.expiry = context_.loop().MakeDeadline(GetReportLifetime(context_));

@@ -27,6 +27,7 @@ struct WorkerEntry {
   WorkerId id{};
   std::optional<NodeId> node;
   TimePoint expiry;
+  TimePoint reconnection_deadline;  // Without a `node`, it is expected to have one again by then.
   bool is_leaving = false;
   std::optional<WorkerAssignment> assignment;
   AssignmentId last_success{};  // Its last successful regeneration, which its reports repeat.
@@ -44,6 +45,8 @@ class WorkerTable {
   const std::map<WorkerId, WorkerEntry>& entries() const { return entries_; }
   const RecipeRow& GetRecipeRow() const;
   bool IsDiscovering() const { return !context_.loop().HasPassed(discovery_end_time_); }
+  // True while a checked worker may only have left its node for the time of a false suspicion.
+  bool HasReconnectingWorker() const;
 
   // Adds the worker, or renews its lifetime.
   Result<WorkerEntry*> RenewWorker(const WorkerReport& report, std::optional<NodeId> node);
