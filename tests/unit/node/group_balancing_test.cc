@@ -34,6 +34,25 @@ class GroupBalancingTest : public SubscriptionFixture {
     }
   }
 
+  // The shape of benchmarks/uneven_campaigns.py: each name has a producer's node of its own, whose
+  // puts wait for one another, and the nodes are in 4 racks.
+  void StartCampaign(size_t member_count, size_t producer_count, double link_rate, int seed,
+                     size_t domain_count = 4) {
+    for (int count = 0; count < 100 * seed; ++count) loop_.GenerateRandom();
+    StartCluster(member_count + producer_count + 4, /*shard_count=*/4, domain_count);
+    for (size_t index = 4; index < member_count + 4; ++index) {
+      StartPolling(Subscribe(index, {"a/*"}, "g"));
+      link_rates_[GetNodeId(index)] = link_rate;
+    }
+    first_producer_index_ = member_count + 4;
+    producer_count_ = producer_count;
+    for (size_t index = 0; index < producer_count; ++index) {
+      send_rates_[GetNodeId(first_producer_index_ + index)] = link_rate;
+    }
+    puts_wait_for_predecessor_ = true;
+    flow_unfairness_ = 0.3;
+  }
+
   // Large puts ask for their consumer.
   void RunBursts(size_t burst_count, size_t name_count, uint64_t size) {
     for (size_t burst = 0; burst < burst_count; ++burst) {
@@ -45,7 +64,9 @@ class GroupBalancingTest : public SubscriptionFixture {
       std::ranges::sort(order);
       for (const auto& [key, index] : order) {
         const std::string name = fmt::format("a/{}", index);
-        size > kMaxInlineBytes ? StartPut(name, size, index % 4) : CommitVersion(name, size);
+        size > kMaxInlineBytes
+            ? StartPut(name, size, first_producer_index_ + index % producer_count_)
+            : CommitVersion(name, size);
         loop_.RunFor(Duration(20ms) / name_count);
       }
       put_count_ += name_count;
@@ -59,8 +80,7 @@ class GroupBalancingTest : public SubscriptionFixture {
   BurstFigures Measure(size_t first_burst, size_t max_repeat_count = 0) {
     loop_.RunFor(100s);
     std::map<std::pair<std::string, Version>, const TestConsumer*> receivers;
-    BurstFigures figures{.byte_ratio = static_cast<double>(transferred_bytes_) /
-                                       static_cast<double>(put_bytes_)};
+    BurstFigures figures{.byte_ratio = CountTransferredBytes() / static_cast<double>(put_bytes_)};
     size_t event_count = 0;
     for (const TestConsumer& consumer : consumers_) {
       event_count += consumer.events.size();
@@ -89,6 +109,8 @@ class GroupBalancingTest : public SubscriptionFixture {
 
  private:
   std::vector<TimePoint> burst_times_;
+  size_t first_producer_index_ = 0;
+  size_t producer_count_ = 4;
   size_t put_count_ = 0;
   uint64_t put_bytes_ = 0;
 };
@@ -268,7 +290,100 @@ TEST_F(GroupBalancingTest, IdleMembersTakeTheTasksOfASlowOne) {
   EXPECT_LE(consumers_[0].events.size(), 3);
 }
 
-// A shard gets a new leader after every fifth burst, and messages are slow.
+class CampaignTest : public GroupBalancingTest, public testing::WithParamInterface<int> {
+ protected:
+  // Every other pair of nodes is in each zone, so the racks span both.
+  void AddZones(double rate) {
+    zone_rates_ = {rate, rate};
+    find_shared_link_ = [this](NodeId producer, NodeId consumer) -> const double* {
+      const auto get_zone = [](NodeId node) { return (ToInteger(node) + ToInteger(node) / 4) % 2; };
+      return get_zone(producer) == get_zone(consumer) ? nullptr : &zone_rates_[get_zone(producer)];
+    };
+  }
+
+ private:
+  std::array<double, 2> zone_rates_{};
+};
+
+// A member in the producer's rack would take a second transfer for good.
+TEST_P(CampaignTest, NamesLeaveTheirProducersRack) {
+  StartCampaign(6, 24, 12.5e6, GetParam());
+  RunBursts(8, 24, 2'500'000);
+  standby_count_ = 0;
+  RunBursts(8, 24, 2'500'000);
+  const BurstFigures figures = Measure(8);
+  EXPECT_EQ(standby_count_, 0);
+  EXPECT_EQ(figures.moved_fraction, 0);
+  EXPECT_LE(figures.worst_seconds, 0.85);
+}
+
+// The best assignment takes 0.89 s, also under a new assigner.
+TEST_P(CampaignTest, NamesFollowUnevenLinks) {
+  StartCampaign(6, 24, 12.5e6, GetParam());
+  for (size_t index = 0; index < 6; ++index) {
+    link_rates_[GetNodeId(index + 4)] = 6.25e6 + 2.5e6 * static_cast<double>(index);
+  }
+  RunBursts(10, 24, 2'500'000);
+  for (size_t index = 0; index < 4; ++index) ChangeLeader(index, (index + 1) % 4);
+  RunBursts(10, 24, 2'500'000);
+  const BurstFigures figures = Measure(5);
+  EXPECT_LE(figures.worst_seconds, 1.33);
+  EXPECT_LE(figures.byte_ratio, 1.05);
+}
+
+// Each of its transfers would take 8 s, and the other links are 96% busy without it.
+TEST_P(CampaignTest, RunningPutsLeaveALinkThatHasBecomeSlow) {
+  StartCampaign(6, 24, 12.5e6, GetParam());
+  RunBursts(6, 24, 2'500'000);
+  link_rates_[GetNodeId(4)] /= 10;
+  RunBursts(2, 24, 2'500'000);
+  EXPECT_THAT(ListProblems(), ElementsAre(HasSubstr("is slow: it receives")));
+  RunBursts(40, 24, 2'500'000);
+  EXPECT_LE(Measure(5).worst_seconds, 1.5);
+}
+
+// Four of the five links have 1 s of transfers in each second, so their backlog is in the
+// producers.
+TEST_P(CampaignTest, PutsThatWaitAtTheirProducerMove) {
+  StartCampaign(6, 24, 12.5e6, GetParam());
+  RunBursts(6, 24, 2'500'000);
+  Unsubscribe(consumers_[0]);
+  RunBursts(54, 24, 2'500'000);
+  EXPECT_LE(Measure(5).worst_seconds, 1.25);
+}
+
+// The link between the zones carries a third of the names that cross it at first.
+TEST_P(CampaignTest, NamesFindTheirZone) {
+  StartCampaign(40, 120, 200e6, GetParam(), /*domain_count=*/25);
+  AddZones(400e6);
+  RunBursts(16, 120, 40'000'000);
+  const BurstFigures figures = Measure(12);
+  EXPECT_LE(figures.worst_seconds, 1.5 * 0.6);
+  EXPECT_LE(figures.moved_fraction, 0.02);
+  EXPECT_LE(figures.byte_ratio, 1.05);
+}
+
+// One machine has a slow member and two producers that need 0.9 s, and all links vary by 20%.
+TEST_P(CampaignTest, SlowProducersDoNotUnsettleTheGroup) {
+  StartCampaign(40, 120, 200e6, GetParam(), /*domain_count=*/25);
+  send_rates_[GetNodeId(50)] = send_rates_[GetNodeId(51)] = 33e6;
+  for (int burst_index = 0; burst_index < 20; ++burst_index) {
+    for (auto& [node, rate] : link_rates_) {
+      std::mt19937_64 random(loop_.GenerateRandom());
+      rate = 200e6 * std::lognormal_distribution(0.0, 0.2)(random);
+    }
+    link_rates_[GetNodeId(4)] /= 4;
+    RunBursts(1, 120, 30'000'000);
+  }
+  const BurstFigures figures = Measure(5);
+  EXPECT_LE(figures.worst_seconds, 1.5 * 0.9);
+  EXPECT_LE(figures.moved_fraction, 0.04);
+  EXPECT_LE(figures.byte_ratio, 1.01);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CampaignTest, testing::Range(0, 4));
+
+// A shard gets a new leader after every fifth burst, some links are slow, and so are messages.
 class RandomTunablesTest : public GroupBalancingTest, public testing::WithParamInterface<int> {};
 
 TEST_P(RandomTunablesTest, BalancingNeitherRepeatsNorOmits) {
@@ -279,6 +394,9 @@ TEST_P(RandomTunablesTest, BalancingNeitherRepeatsNorOmits) {
   tunables_ = {.min_report_interval = draw_time(50ms),
                .idle_report_interval = 100ms + draw_time(2s),
                .averaging_time = draw_time(10s),
+               .progress_interval = draw_time(200ms),
+               .min_measurement_time = draw_time(500ms),
+               .min_transfer_speedup = 1 + ToSeconds(draw_time(1s)),
                .lateness_factor = 1 + ToSeconds(draw_time(500ms)),
                .min_gain = draw_time(100ms),
                .plan_timeout = draw_time(200ms),
@@ -293,6 +411,7 @@ TEST_P(RandomTunablesTest, BalancingNeitherRepeatsNorOmits) {
   network_.SetConditions({.min_delay = 10us, .max_delay = draw_time(15ms)});
   for (size_t round = 0; round < 6; ++round) {
     consumers_[round].processing_time = draw_time(800ms);
+    for (auto& [node, rate] : link_rates_) rate = loop_.GenerateRandom() % 4 == 0 ? 4e6 : 1e9;
     RunBursts(5, 24, GetParam() % 2 == 0 ? 1000 : 2'000'000);
     ChangeLeader(loop_.GenerateRandom() % 4, loop_.GenerateRandom() % 4);
   }
