@@ -40,6 +40,40 @@ Four local nodes, built with -O1, at a load average near 80; three runs each. Th
 
 Beside a running stage, while nodes were restarted and frozen one after another, 40 of 40 checkpoints succeeded, and each restored a complete step.
 
+## The nodes write and read
+
+Every byte passed through the command's host: 1.5 GB/s on one machine, or 5.5 hours for 30 TB. A million small objects took 99 s to save and 86 s to restore, one round trip after another.
+
+| Who does a node's share (by reasoning; the last was built) | Verdict |
+| --- | --- |
+| Coroutines on the data plane, over the store | The fewest copies. But a restore would repeat the client's logic for retries, forwarding and full nodes, and the command would still need its own path for a directory that no node sees. |
+| Threads of the node, with a client | A hung filesystem keeps the node from exiting, and a buffer for a large object counts against the node's memory. |
+| **A child process for each batch, which is a local client** | The command runs the same function when it must. The node only starts, polls and kills the process. A start costs some tens of milliseconds, so a node runs two, and the command does up to 64 MiB itself. |
+
+Objects are not assigned in advance. Each worker takes the oldest waiting objects that its node holds, so a slow holder does less, and the pins still end in order. A batch that fails or is overdue returns its objects.
+A repeated save only writes another pack, which the commit deletes. A repeated restore meets the versions of the first attempt, which may still be running. It accepts a refused put if that version exists with the right checksum; an import does not.
+
+The command polls each task, instead of one long call through its node. The poll is the lease: a command that is killed, paused or cut off leaves no worker that holds views in an arena.
+
+Small objects are read with `GetMany`, which does not know the cut's pins. A result that is missing or has another checksum is read again by its object id.
+
+`benchmarks/checkpoints.py` on one machine with 32 cores, at a load average of 90 to 200 from other jobs; single runs.
+
+| | Before | Workers | And batched names | Limit |
+| --- | --- | --- | --- | --- |
+| 200,000 names, 4 nodes: checkpoint | 22.1 s | 2.5 s | 2.7 s | |
+| The same: restore | 35.6 s | 16.3 s | 6.5 and 10.7 s | |
+| A million names, 8 nodes: checkpoint; an unchanged one | 99 s (another day) | | 14.5; 11.6 s | 10 s, in which 64 subscribers read them |
+| The same: restore | 86 s (another day) | | 54 s | 25 to 30 s, at the peak rate of single puts |
+| 60 objects of 20 MB, 8 nodes: checkpoint; restore | 0.72; 0.83 s | | 0.79; 0.71 s | The one disk |
+| Bytes that the command wrote; that nodes sent for the checkpoint | 1,200; 922 MB | | 0; 0 MB | |
+
+**What stands in the way.** Of the checkpoint's 14.5 s, 9 are the command's own CPU time, mostly on one thread that rebuilds each shard's state and the manifest. The restore is bound by the nodes' cores: each name is still a put with its own
+replication message and log entry, and a second entry for its history. The data and consensus threads take 70% of the nodes' samples, and no function over 2%. 15 s needs a log entry and a replication message per batch.
+
+**Failure.** With a thousand names in flight, an import of retired names filled a small shard faster than its leader reclaimed them. Those requests now wait for room, as puts do.
+
 ## Not built
 
-Holders do not write their own objects, and the reads have foreground priority. One host's link bounds both directions.
+Workers do not yield to the campaign. They run at the node's priority, because a lower one would starve them beside ranks that spin, while their pins grow. The link scheduler does not see the traffic of a network filesystem.
+The rate on separate hosts, and the hand-offs beside a checkpoint, have not been measured.

@@ -57,5 +57,7 @@ Nodes that share an address never help each other, since their stream would meas
 The simulator degraded a healthy node when all links became slow at once: its link was full of the streams that it served or measured for other nodes. Those now count toward its rate, and postpone its own test.
 It also degraded a node behind two slow paths, whose third source a helper's stream had taken. So the first stage asks all three sources, with no such competition.
 
+A slow link once passed as recovered: an idle token bucket adds a burst to a short stream, and two helpers that share its source show only half of their rate. A retest now runs alone first, and needs half of the helpers' rate, not a quarter.
+
 A port that drops large packets fails the same test with no byte at all. The periodic probes needed 8 to 10 s to quarantine it, during which its member kept the versions that it could not finish; the self-test does so after 0.7 s.
 Lowering the node's TCP segment size instead would keep it in use. That was not built.

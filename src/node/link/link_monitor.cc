@@ -276,14 +276,14 @@ Task<bool> LinkMonitor::HasLatePing(NodeId helper) {
   co_return false;
 }
 
-// A lossy or congested link delivers part of some stream. A link that was cut for a moment has not
-// delivered the empty replies of both stages.
+// A lossy or congested link delivers part of some stream, and a cut one no empty reply. The streams
+// of the second stage wait behind the dropped packets of the first.
 Task<> LinkMonitor::CheckPacketSize(const std::list<ProbeStream>& streams, uint64_t start_bytes) {
   const auto has_only_small_replies = [&] {
     return transfers_.downlink->GetLoad().total_bytes - start_bytes < kMaxInlineBytes &&
-           std::ranges::all_of(streams, [](const ProbeStream& stream) {
-             return stream.has_answered() && stream.received_bytes() == 0;
-           });
+           std::ranges::count_if(streams, &ProbeStream::has_answered) >=
+               std::ssize(streams) / 2 + 1 &&
+           std::ranges::count(streams, 0, &ProbeStream::received_bytes) == std::ssize(streams);
   };
   if (!has_only_small_replies()) co_return;
   co_await Sleep(loop_, tunables_.measurement_time);
@@ -305,19 +305,25 @@ Task<> LinkMonitor::AwaitRecovery(Measurement evidence) {
       continue;
     }
     const NodeId source = helpers_[source_index % helpers_.size()];
-    ControlPaths controls;
-    for (const NodeId helper : helpers_) {
-      if (helper != source) controls.emplace_back(helper, source);
-    }
+    const double rate = evidence.helper_bytes_per_second;
+    const double share = tunables_.healthy_rate_share;
     std::list<ProbeStream> streams;
-    auto measurement =
-        MeasureLink(streams, {source}, std::move(controls), tunables_.measurement_time,
-                    evidence.helper_bytes_per_second, tunables_.healthy_rate_share);
-    const Measurement result = co_await measurement;
-    // A busy source gives no stream that share.
+    auto lone_stream = MeasureLink(streams, {source}, {}, tunables_.measurement_time, rate, share);
+    Measurement result = co_await lone_stream;
+    if (!result.has_reached_rate) {
+      // The source may be too busy to give any stream that rate.
+      ControlPaths controls;
+      for (const NodeId helper : helpers_) {
+        if (helper != source) controls.emplace_back(helper, source);
+      }
+      streams.clear();
+      auto comparison = MeasureLink(streams, {source}, std::move(controls),
+                                    tunables_.measurement_time, rate, share);
+      result = co_await comparison;
+    }
     const bool has_improved = result.helper_bytes_per_second > 0 &&
                               result.bytes_per_second > 2 * evidence.bytes_per_second &&
-                              !result.IsBelowShare(tunables_.degraded_rate_share);
+                              !result.IsBelowShare(share);
     if (result.has_reached_rate || has_improved) {
       ++pass_count;
       continue;

@@ -18,10 +18,19 @@ Status CheckShard(const ClusterMap& map, GroupId shard) {
   return MakeError(ErrorCode::kInvalidArgument, "the space has no shard {}", ToInteger(shard));
 }
 
+// A full shard gains room as its leader reclaims the retired names that were just restored.
 template <typename Request>
-Task<Status> CallNameShard(LeaderClient& leaders, Request& request, TimePoint deadline) {
-  const Result<EmptyReply> reply = co_await leaders.CallShard(request, deadline);
-  co_return reply.status();
+Task<Status> CallNameShard(SessionContext& context, Request& request, TimePoint deadline) {
+  constexpr Duration kMinRetryDelay = std::chrono::milliseconds(5);
+  constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(500);
+  EventLoop& loop = context.loop;
+  const TimePoint last_retry_time = loop.MakeDeadline(loop.GetTimeUntil(deadline) / 2);
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    const Result<EmptyReply> reply = co_await context.leaders.CallShard(request, deadline);
+    if (reply.code() != ErrorCode::kBackpressure || loop.HasPassed(last_retry_time))
+      co_return reply.status();
+    co_await Sleep(loop, delay);
+  }
 }
 
 }  // namespace
@@ -50,9 +59,7 @@ Task<Result<std::vector<Status>>> ArchiveHandlers::RestoreNames(
   tasks.reserve(request.requests.size());
   for (session::NameRequest& name_request : request.requests) {
     tasks.push_back(std::visit(
-        [&](auto& shard_request) {
-          return CallNameShard(context_.leaders, shard_request, deadline);
-        },
+        [&](auto& shard_request) { return CallNameShard(context_, shard_request, deadline); },
         name_request));
   }
   co_return co_await RunAll(context_.loop, std::move(tasks));

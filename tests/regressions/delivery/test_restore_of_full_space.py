@@ -46,6 +46,22 @@ def test_full_space_restores_into_an_equal_one(disk_directory, limit_name):
         assert space.run("ls").stdout == listing
 
 
+def test_all_nodes_fill_an_equal_space_at_once(disk_directory):
+    checkpoint = disk_directory / "checkpoint"
+    with open_local_space(disk_directory / "job") as space:
+        space.start("--racks=3", node_count=9)
+        clients = [space.connect(name) for name in space.list_nodes()]
+        with contextlib.suppress(rostrum.BackpressureError):
+            for index, client in enumerate(itertools.cycle(clients)):
+                put_unless_full(client, f"raw/{index}", os.urandom(1_000_000))
+        assert index > 70  # The command would restore fewer by itself.
+        listing = space.run("ls").stdout
+        space.run("checkpoint", checkpoint)
+        space.run("down", "--discard")
+        space.start("--racks=3", "--restore", checkpoint, node_count=9)
+        assert space.run("ls").stdout == listing
+
+
 # Without capacity that is kept for repair, the volatile stream's spill alone can fill the disks.
 @pytest.mark.parametrize("tolerated_failures", [0, 1])
 def test_durable_stream_gets_the_disks_before_another(disk_directory, tolerated_failures):

@@ -48,7 +48,9 @@ class RateLimitedRpc : public Rpc {
   Task<> ForwardCall(CallId call, NodeId node, MessageType type, Bytes payload) {
     auto forwarded = rpc_.CallEncoded(node, type, std::move(payload), loop().MakeDeadline(10s));
     Result<Bytes> reply = co_await forwarded;
-    if (reply.ok() && reply->size() > max_reply_bytes_) co_return;
+    // As on a TCP connection, later replies wait behind a dropped one.
+    if (reply.ok() && reply->size() > max_reply_bytes_) blocked_nodes_.insert(node);
+    if (blocked_nodes_.contains(node)) co_return;
     const size_t size = reply.ok() ? reply->size() : 0;
     co_await Sleep(loop(),
                    loop().GetTimeUntil(network_.ReserveTransmission(node, local_node(), size)));
@@ -58,6 +60,7 @@ class RateLimitedRpc : public Rpc {
   Rpc& rpc_;
   SimulatedNetwork& network_;
   size_t max_reply_bytes_ = SIZE_MAX;
+  std::set<NodeId> blocked_nodes_;
   uint64_t call_count_ = 0;
   std::map<CallId, ReplyCallback> callbacks_;
   TaskGroup tasks_;
