@@ -23,7 +23,7 @@ export CCACHE_BASEDIR = $(CURDIR)
 export CCACHE_NOHASHDIR = 1
 
 .PHONY: build build-deps deps all-deps print-jobs demo check test test-unit test-cluster test-repeat \
-  fuzz lint format clean wheel host-wheel test-wheel
+  fuzz lint format clean wheel host-wheel test-wheel adios2-deps lint-adios2 test-adios2
 .NOTPARALLEL:
 
 build: build-deps
@@ -102,6 +102,30 @@ host-wheel: .venv/requirements-dev.txt
 
 test-wheel: wheel build
 	.venv/bin/pytest tests/cluster/test_wheel.py
+
+# Each is a file in tests/adios2_engine/environments. "warpx" is optional, and needs 1.2 GB more.
+ADIOS2_ENVIRONMENTS ?= 2.11-mpich 2.12-openmpi 2.12-serial
+
+build/adios2/%/packages.txt: tests/adios2_engine/environments/%.txt
+	@command -v micromamba >/dev/null || { echo "The ADIOS2 tests need micromamba in PATH, to" \
+	  "install ADIOS2 from conda-forge; see https://mamba.readthedocs.io" >&2; exit 1; }
+	rm -rf $(@D)
+	micromamba create --quiet --yes --root-prefix $(CURDIR)/build/adios2/cache \
+	  --prefix $(CURDIR)/$(@D) --override-channels --channel conda-forge --file $<
+	cp $< $@
+
+adios2-deps: deps $(ADIOS2_ENVIRONMENTS:%=build/adios2/%/packages.txt)
+
+# The engine is not part of the CMake build, because it needs the headers of an ADIOS2.
+lint-adios2: deps build/adios2/2.12-openmpi/packages.txt
+	clang-tidy-16 --quiet src/adios2_engine/preload.c --
+	git ls-files '*adios2*/*.cc' 'benchmarks/adios2*.cc' | xargs -P $(JOBS) -I{} clang-tidy-16 --quiet {} -- \
+	  -std=c++17 -DADIOS2_USE_MPI -Isrc -Iinclude -isystem build/adios2/2.12-openmpi/include
+
+test-adios2: adios2-deps build
+	ROSTRUM_TEST_ADIOS2="$(ADIOS2_ENVIRONMENTS)" .venv/bin/pytest tests/adios2_engine \
+	  --numprocesses $(words $(ADIOS2_ENVIRONMENTS)) --dist loadgroup \
+	  --junit-xml build/logs/pytest-adios2.xml $(TESTS)
 
 lint: deps
 	cmake --preset release -B build/lint --log-level=WARNING

@@ -6,6 +6,7 @@ install(TARGETS rostrum_executable RUNTIME_DEPENDENCY_SET dependencies)
 install(TARGETS rostrum EXPORT rostrum RUNTIME_DEPENDENCY_SET dependencies
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/rostrum TYPE INCLUDE)
+install(DIRECTORY src/adios2_engine DESTINATION share/rostrum)
 
 set(config_directory ${CMAKE_INSTALL_LIBDIR}/cmake/rostrum)
 install(EXPORT rostrum NAMESPACE rostrum:: FILE rostrum-targets.cmake

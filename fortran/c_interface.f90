@@ -94,6 +94,7 @@ module rostrum_c_interface
     integer(c_int64_t) :: range_count
     type(c_ptr) :: out, fill_value
     integer(c_int64_t) :: fill_value_size
+    type(c_ptr) :: block_index = c_null_ptr
   end type
 
   interface

@@ -32,6 +32,18 @@ rostrum_add_module(launch rostrum_client rostrum_console rostrum_store)
 rostrum_add_module(bench rostrum_launch)
 rostrum_add_module(cli rostrum_archive rostrum_bench rostrum_node)
 
+# `rostrum adios2 build` compiles adios2_engine against the installation that the executable belongs
+# to. With these links, the build directory has the layout of one.
+target_compile_definitions(rostrum_cli PRIVATE ROSTRUM_LIBRARY_DIRECTORY="${CMAKE_INSTALL_LIBDIR}")
+function(rostrum_link_directory source destination)
+  cmake_path(GET destination PARENT_PATH parent)
+  file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/${parent})
+  file(CREATE_LINK ${source} ${PROJECT_BINARY_DIR}/${destination} SYMBOLIC)
+endfunction()
+rostrum_link_directory(${CMAKE_CURRENT_SOURCE_DIR}/adios2_engine share/rostrum/adios2_engine)
+rostrum_link_directory(${PROJECT_SOURCE_DIR}/include include)
+rostrum_link_directory(${CMAKE_CURRENT_BINARY_DIR} ${CMAKE_INSTALL_LIBDIR})
+
 add_executable(rostrum_executable cli/main.cc)
 set_target_properties(rostrum_executable PROPERTIES OUTPUT_NAME rostrum)
 target_compile_definitions(rostrum_executable PRIVATE ROSTRUM_VERSION="${PROJECT_VERSION}")

@@ -229,6 +229,7 @@ typedef struct rostrum_array_read {
   const rostrum_array* out; /* Writable memory with the array's dtype and the box's shape. */
   const void* fill_value;   /* One element, for those that no block covers. */
   uint64_t fill_value_size;
+  const uint64_t* block_index; /* Applies `selection` to only this block, even if blocks overlap. */
 } rostrum_array_read;
 
 /* A part of a global array, without its ghost cells. Its pointers are valid until
@@ -362,6 +363,10 @@ rostrum_status rostrum_begin_run_with_options(rostrum_client* client, const char
                                               int64_t name_count,
                                               const rostrum_run_options* options, double timeout,
                                               int64_t* run, int64_t* step);
+/* Sets `run` to the current run, or to 0 before the first, and `newest_complete_step` to a step that
+ * may have retired, or to ROSTRUM_NONE. */
+rostrum_status rostrum_get_run(rostrum_client* client, const char* stream, double timeout,
+                               int64_t* run, int64_t* newest_complete_step);
 /* Sets `step` to ROSTRUM_NONE if no step is complete. */
 rostrum_status rostrum_find_complete_step(rostrum_client* client, const char* pattern,
                                           int64_t name_count, double timeout, int64_t* step);

@@ -53,6 +53,9 @@ struct ArrayRead {
   std::optional<Payload> out;  // As in GetOptions.
   // One element, for the selected ones that no block covers. Without it, those are an error.
   std::optional<std::vector<std::byte>> fill_value;
+  // If set, `selection` applies to only this one of GlobalArray::blocks, as an array of its own.
+  // That also works if the blocks form no global array.
+  std::optional<uint64_t> block_index;
 };
 
 // One version of each name of a complete step, all of one run. It does not keep them from retiring.

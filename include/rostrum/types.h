@@ -48,6 +48,7 @@ struct RunStatus {
   uint64_t name_count = 0;
   uint64_t rollback_count = 0;  // Of all runs. Their versions have retired.
   RunId next_id = 1;            // Of the run that would replace this one.
+  std::optional<int64_t> newest_complete_step;  // Of all runs. It may have retired.
 };
 
 enum class Durability : uint8_t {

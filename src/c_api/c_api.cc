@@ -321,6 +321,18 @@ rostrum_status rostrum_begin_run_with_options(rostrum_client* client, const char
   });
 }
 
+rostrum_status rostrum_get_run(rostrum_client* client, const char* stream, double timeout,
+                               int64_t* run, int64_t* newest_complete_step) {
+  return RunCall([&] {
+    REQUIRE(run);
+    REQUIRE(newest_complete_step);
+    const RunStatus current =
+        Unwrap(REQUIRE(client)->GetRun(REQUIRE(stream), ToCallOptions(timeout)));
+    *run = current.id;
+    *newest_complete_step = current.newest_complete_step.value_or(ROSTRUM_NONE);
+  });
+}
+
 rostrum_status rostrum_find_complete_step(rostrum_client* client, const char* pattern,
                                           int64_t name_count, double timeout, int64_t* step) {
   return RunCall([&] {

@@ -15,6 +15,7 @@ ArrayRead ToArrayRead(const rostrum_array_read& read) {
     const auto* bytes = static_cast<const std::byte*>(read.fill_value);
     result.fill_value.emplace(bytes, bytes + read.fill_value_size);
   }
+  if (read.block_index != nullptr) result.block_index = *read.block_index;
   return result;
 }
 

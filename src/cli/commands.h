@@ -9,6 +9,7 @@ void AddUpCommand(CLI::App& app);
 void AddDownCommand(CLI::App& app);
 void AddRunCommand(CLI::App& app);
 void AddShapedNetworkCommand(CLI::App& app);
+void AddAdios2Commands(CLI::App& app);
 void AddTopCommand(CLI::App& app);
 void AddMetricsCommand(CLI::App& app);
 // create, node, init, drain, node-remove and recover.

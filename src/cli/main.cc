@@ -19,7 +19,7 @@ void AddCommands(CLI::App& app, std::string_view selected_name) {
   for (const auto add_commands :
        {AddUpCommand, AddDownCommand, AddStatusCommands, AddTopCommand, AddMetricsCommand,
         AddFileCommands, AddVersionCommands, AddStreamCommands, AddGroupCommands,
-        AddArchiveCommands, AddWorkerCommand, AddRunCommand, AddClusterCommands,
+        AddArchiveCommands, AddWorkerCommand, AddRunCommand, AddAdios2Commands, AddClusterCommands,
         AddBenchCommands}) {
     add_commands(app);
     if (!app.get_subcommands(is_selected).empty()) return;

@@ -120,6 +120,18 @@ Result<const client::ArrayLayout*> Step::Impl::FindArray(const client::StepLayou
                    reply_.key.step, stream_, array);
 }
 
+Result<client::ArrayLayout> Step::Impl::FindBlock(const client::StepLayout& layout,
+                                                  std::string_view array,
+                                                  uint64_t block_index) const {
+  ROSTRUM_RETURN_IF_ERROR(layout.unknown_blocks);  // They would shift the index.
+  const auto entry = layout.arrays.find(array);
+  const size_t block_count = entry == layout.arrays.end() ? 0 : entry->second.sources.size();
+  if (block_index < block_count) return client::IsolateBlock(entry->second.sources[block_index]);
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "block_index is {}, but array {:?} has {} blocks in step {} of stream {:?}",
+                   block_index, array, block_count, reply_.key.step, stream_);
+}
+
 Result<std::vector<Object>> Step::Impl::ReadArrays(std::span<const ArrayRead> reads,
                                                    client::CallContext& call) {
   const Result<const client::StepLayout*> layout = LoadLayout(call);
@@ -128,11 +140,19 @@ Result<std::vector<Object>> Step::Impl::ReadArrays(std::span<const ArrayRead> re
   std::vector<client::StepVersionReader::Part> parts;
   std::vector<size_t> uncovered_indexes;
   for (const ArrayRead& read : reads) {
-    const Result<const client::ArrayLayout*> array = FindArray(**layout, read.array);
-    ROSTRUM_RETURN_IF_ERROR(array);
     Object object{.info = {.name = read.array, .step = reply_.key.step, .run = reply_.run},
                   .writable = !read.out};
-    const Result<bool> is_covered = PlanArrayRead(read, **array, object, parts);
+    const auto plan_read = [&]() -> Result<bool> {
+      if (read.block_index) {
+        const Result<client::ArrayLayout> block = FindBlock(**layout, read.array, *read.block_index);
+        ROSTRUM_RETURN_IF_ERROR(block);
+        return PlanArrayRead(read, *block, object, parts);
+      }
+      const Result<const client::ArrayLayout*> array = FindArray(**layout, read.array);
+      ROSTRUM_RETURN_IF_ERROR(array);
+      return PlanArrayRead(read, **array, object, parts);
+    };
+    const Result<bool> is_covered = plan_read();
     ROSTRUM_RETURN_IF_ERROR(is_covered);
     if (!*is_covered) {
       // The gap may be a lost block, which no fill value must hide (I16).

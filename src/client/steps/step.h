@@ -32,6 +32,8 @@ class Step::Impl {
   Result<const client::StepLayout*> LoadLayout(client::CallContext& call);
   Result<const client::ArrayLayout*> FindArray(const client::StepLayout& layout,
                                                std::string_view array) const;
+  Result<client::ArrayLayout> FindBlock(const client::StepLayout& layout, std::string_view array,
+                                        uint64_t block_index) const;
   Result<std::vector<Object>> ReadArrays(std::span<const ArrayRead> reads,
                                          client::CallContext& call);
 

@@ -12,6 +12,14 @@ namespace {
 
 using LayoutSource = ArrayLayout::Source;
 
+BoxMapping MapBlock(const ArrayDescription& array, const BlockGeometry& block) {
+  BoxMapping box{block.start, array.shape, block.ghost_before};
+  for (size_t axis = 0; axis < box.shape.size(); ++axis) {
+    box.shape[axis] -= block.ghost_before[axis] + block.ghost_after[axis];
+  }
+  return box;
+}
+
 class ArrayAssembler {
  public:
   ArrayAssembler(std::span<const VersionInfo> versions, std::vector<LayoutSource>& sources)
@@ -44,10 +52,7 @@ class ArrayAssembler {
       if (block.global_shape != global_shape) {
         return MakeConflictError(sources_.front(), source, "have different global shapes");
       }
-      source.box = {block.start, source.array.description.shape, block.ghost_before};
-      for (size_t axis = 0; axis < global_shape.size(); ++axis) {
-        source.box.shape[axis] -= block.ghost_before[axis] + block.ghost_after[axis];
-      }
+      source.box = MapBlock(source.array.description, block);
     }
     ROSTRUM_RETURN_IF_ERROR(CheckOverlaps(global_shape.size()));
     return global_shape;
@@ -131,6 +136,21 @@ class ArrayAssembler {
 };
 
 }  // namespace
+
+ArrayLayout IsolateBlock(const ArrayLayout::Source& block) {
+  const ArrayDescription& array = block.array.description;
+  BoxMapping box = BoxMapping::MakeIdentity(array.shape);
+  if (const std::optional<BlockGeometry>& geometry = block.array.block) {
+    box = MapBlock(array, *geometry);
+    std::ranges::fill(box.start, 0);
+  }
+  return {.global = {{.name = array.name,
+                      .dtype = array.dtype,
+                      .item_size = array.item_size,
+                      .shape = box.shape,
+                      .is_column_major = array.is_column_major}},
+          .sources = {{block.version_index, block.array, box}}};
+}
 
 StepLayout AssembleLayout(std::span<const VersionInfo> versions,
                           std::vector<Result<std::vector<StoredArray>>> headers) {

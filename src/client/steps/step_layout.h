@@ -29,6 +29,9 @@ struct StepLayout {
   Status unknown_blocks;
 };
 
+// Returns the layout of an array that consists of only `block`, without its ghost cells.
+ArrayLayout IsolateBlock(const ArrayLayout::Source& block);
+
 // `headers` has one element for each of `versions`.
 StepLayout AssembleLayout(std::span<const VersionInfo> versions,
                           std::vector<Result<std::vector<StoredArray>>> headers);

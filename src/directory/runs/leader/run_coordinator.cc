@@ -245,7 +245,8 @@ std::optional<RunState> RunCoordinator::ReadSyncedRun(const std::string& stream)
 
 RunState RunCoordinator::MakeRunState(const Transaction& transaction, RunId next_run) const {
   const RunDefinition& run = transaction.record.run;
-  return {{run.id, run.resume_step, run.name_count, transaction.record.rollback_count, next_run},
+  return {{run.id, run.resume_step, run.name_count, transaction.record.rollback_count, next_run,
+           transaction.record.newest_complete_step},
           transaction.epoch,
           context_.state().runs().GetStream(transaction.stream).refusal_count};
 }

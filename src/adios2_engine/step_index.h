@@ -1,0 +1,43 @@
+// The variables and attributes of a step, merged from the metadata of all its writers.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "adios2_engine/step_metadata.h"
+
+namespace rostrum::adios2_engine {
+
+struct IndexedBlock : BlockRecord {
+  int writer_rank = 0;
+  // In the reader's order. ADIOS2 keeps pointers to these.
+  adios2::Dims reader_start;
+  adios2::Dims reader_count;
+  const char* text = nullptr;  // Of a string value.
+};
+
+// Joined arrays are global ones here. Local values have the shape (writer count).
+struct IndexedVariable {
+  adios2::DataType type = adios2::DataType::None;
+  adios2::ShapeID kind = adios2::ShapeID::Unknown;
+  adios2::Dims shape;
+  adios2::Dims reader_shape;
+  bool is_reversed = false;  // The writer and the reader have different orders.
+  std::vector<IndexedBlock> blocks;
+
+  // The result points to this object. Without statistics, minima and maxima are 0.
+  std::unique_ptr<adios2::MinVarInfo> DescribeBlocks(size_t step);
+  adios2::MinMaxStruct ComputeMinMax() const;
+};
+
+struct StepIndex {
+  std::map<std::string, IndexedVariable> variables;
+  std::map<std::string, AttributeRecord> attributes;
+};
+
+// Throws std::runtime_error if two ranks have defined a variable differently.
+StepIndex BuildStepIndex(std::vector<RankMetadata> ranks, bool is_reader_column_major);
+
+}  // namespace rostrum::adios2_engine

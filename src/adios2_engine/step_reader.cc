@@ -1,0 +1,262 @@
+#include "adios2_engine/step_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "adios2_engine/element_types.h"
+
+namespace rostrum::adios2_engine {
+namespace {
+
+using adios2::Dims;
+using adios2::ShapeID;
+using adios2::core::VariableBase;
+
+const StreamConnection& RequireStreamingMode(const StreamConnection& connection, adios2::Mode mode) {
+  if (mode == adios2::Mode::Read) return connection;
+  connection.ThrowError(
+      "the engine does not support Mode::ReadRandomAccess, because steps retire once they are "
+      "read; use Mode::Read with BeginStep, or a file engine");
+}
+
+// Only a reader gives variables a step count.
+void RemoveReaderVariables(adios2::core::IO& io, const adios2::core::Engine* reader) {
+  std::vector<std::string> names;
+  for (const auto& [name, variable] : io.GetVariables()) {
+    if (variable->reader == reader && variable->available_step_count != 0) names.push_back(name);
+  }
+  for (const std::string& name : names) io.RemoveVariable(name);
+}
+
+}  // namespace
+
+StepReader::StepReader(adios2::core::Engine& engine, const std::string& file_name, adios2::Mode mode)
+    : engine_(engine),
+      connection_(*engine.io, file_name, GetCommunicator(engine)),
+      cursor_(RequireStreamingMode(connection_, mode)) {
+  RemoveReaderVariables(*engine.io, nullptr);
+}
+
+adios2::StepStatus StepReader::BeginStep(float timeout) {
+  if (has_failed_) connection_.ThrowError("an earlier call has failed; open the stream again");
+  if (engine_.is_in_step) connection_.ThrowError("BeginStep was called again before EndStep");
+  has_failed_ = true;
+  const adios2::StepStatus status = cursor_.Advance(timeout);
+  if (status == adios2::StepStatus::OK) {
+    RemoveReaderVariables(*engine_.io, &engine_);
+    LoadIndex();
+    DefineVariables();
+    DefineAttributes();
+    engine_.is_in_step = true;
+  }
+  has_failed_ = false;
+  return status;
+}
+
+void StepReader::LoadIndex() {
+  const rostrum_array_read read{kMetadataArray};
+  rostrum_object* result = nullptr;
+  const rostrum_status status =
+      rostrum_read_step(cursor_.step(), &read, 1, connection_.timeout(), &result);
+  if (status == ROSTRUM_INVALID_ARGUMENT) {
+    connection_.ThrowError(std::string("the step was not written through ADIOS2: ") +
+                           rostrum_get_error_message());
+  }
+  connection_.CheckStatus(status);
+  const UniqueHandle<rostrum_object> object(result, rostrum_free_object);
+  const rostrum_array& bytes = object->payload.arrays[0];
+  index_ = BuildStepIndex(DecodeMetadata({static_cast<const char*>(bytes.data), bytes.shape[0]}),
+                          connection_.is_column_major());
+}
+
+void StepReader::DefineVariables() {
+  for (const auto& [name, indexed] : index_.variables) {
+    VariableBase& variable = *VisitType(indexed.type, [&, &name = name](auto type) -> VariableBase* {
+      return &engine_.io->DefineVariable<decltype(type)>(name, {}, {}, {}, false);
+    });
+    variable.reader = &engine_;
+    variable.available_step_count = 1;
+    if (indexed.kind == ShapeID::GlobalValue) continue;
+    // DefineVariable would refuse the array of strings that local values form.
+    const bool is_local = indexed.kind == ShapeID::LocalArray;
+    variable.kind = is_local ? ShapeID::LocalArray : ShapeID::GlobalArray;
+    variable.is_single_value = false;
+    variable.shape = indexed.reader_shape;
+    variable.start = Dims(variable.shape.size());
+    variable.count = is_local ? indexed.blocks.front().reader_count : variable.shape;
+  }
+}
+
+void StepReader::DefineAttributes() {
+  adios2::core::IO& io = *engine_.io;
+  for (const auto& entry : index_.attributes) {
+    const std::string& name = entry.first;
+    const AttributeRecord& record = entry.second;
+    const auto defined = io.GetAttributes().find(name);
+    if (defined != io.GetAttributes().end() &&
+        (defined->second->type != record.type || !defined->second->is_modifiable ||
+         defined->second->is_single_value != record.is_single_value)) {
+      io.RemoveAttribute(name);
+    }
+    VisitType(record.type, [&](auto type) {
+      using T = decltype(type);
+      std::vector<T> elements;
+      for (const std::string& bytes : record.elements) elements.push_back(DecodeElement<T>(bytes));
+      if (record.is_single_value) {
+        io.DefineAttribute<T>(name, elements.at(0), "", "/", true);
+      } else {
+        io.DefineAttribute<T>(name, elements.data(), elements.size(), "", "/", true);
+      }
+    });
+  }
+}
+
+IndexedVariable& StepReader::FindVariable(const VariableBase& variable) {
+  const auto entry = index_.variables.find(variable.name);
+  if (entry != index_.variables.end() && entry->second.type == variable.type) return entry->second;
+  connection_.ThrowError("step " + std::to_string(GetCurrentStep()) + " has no variable \"" +
+                         variable.name + "\" of type " + adios2::ToString(variable.type));
+}
+
+void StepReader::Get(const VariableBase& variable, void* data, const ReadSelection& selection,
+                     bool is_deferred) {
+  if (!engine_.is_in_step) connection_.ThrowError("Get must be between BeginStep and EndStep");
+  if (selection.first_step != 0 || selection.step_count != 1) {
+    connection_.ThrowError("variable \"" + variable.name +
+                           "\" has a step selection, but only the current step is readable");
+  }
+  const IndexedVariable& indexed = FindVariable(variable);
+  if (indexed.kind == ShapeID::GlobalValue || indexed.kind == ShapeID::LocalValue) {
+    GetValues(variable.name, indexed, data, selection);
+  } else {
+    AddReads(variable, indexed, data, selection);
+  }
+  if (!is_deferred) PerformGets();
+}
+
+// A local value has its writer's rank as its index and its block id.
+void StepReader::GetValues(const std::string& name, const IndexedVariable& variable, void* data,
+                           const ReadSelection& selection) const {
+  Dims start{static_cast<size_t>(variable.blocks.front().writer_rank)};
+  Dims count{1};
+  if (variable.kind == ShapeID::LocalValue) {
+    start = selection.count.empty() ? Dims{selection.block_id.value_or(0)} : selection.start;
+    count = selection.count.empty() && !selection.block_id ? variable.shape : selection.count;
+    if (count.empty()) count = {1};
+    if (!IsBoxWithin(start, count, variable.shape)) {
+      connection_.ThrowError("start " + FormatDimensions(start) + " and count " +
+                             FormatDimensions(count) + " exceed the values of \"" + name + "\"");
+    }
+  }
+  VisitType(variable.type, [&](auto type) {
+    using T = decltype(type);
+    for (const IndexedBlock& block : variable.blocks) {
+      const size_t index = block.writer_rank - start.front();
+      if (index < count.front()) static_cast<T*>(data)[index] = DecodeElement<T>(block.value);
+    }
+  });
+}
+
+bool StepReader::MayBlocksOverlap(const std::string& name) const {
+  rostrum_object* description = nullptr;
+  const rostrum_status status =
+      rostrum_list_step_arrays(cursor_.step(), name.c_str(), connection_.timeout(), &description);
+  rostrum_free_object(description);
+  return status != ROSTRUM_OK;
+}
+
+// As in BP5, elements that no block covers stay unchanged, and later blocks replace earlier ones.
+void StepReader::AddReads(const VariableBase& target, const IndexedVariable& variable, void* data,
+                          const ReadSelection& selection) {
+  const bool selects_block =
+      variable.kind == ShapeID::LocalArray || (selection.block_id && selection.count.empty());
+  const size_t block_id = selects_block ? selection.block_id.value_or(0) : 0;
+  if (block_id >= variable.blocks.size()) {
+    connection_.ThrowError("the block id is " + std::to_string(block_id) + ", but variable \"" +
+                           target.name + "\" has " + std::to_string(variable.blocks.size()) +
+                           " blocks");
+  }
+  const bool is_column_major = connection_.is_column_major();
+  const Dims& shape = selects_block ? variable.blocks[block_id].count : variable.shape;
+  const Dims origin(shape.size());
+  const Dims count = selection.count.empty() ? shape : ConvertOrder(selection.count, is_column_major);
+  const Dims start = selection.start.empty() ? origin : ConvertOrder(selection.start, is_column_major);
+  if (std::count(count.begin(), count.end(), 0) > 0) return;
+  if (!IsBoxWithin(start, count, shape)) {
+    connection_.ThrowError("start " + FormatDimensions(selection.start) + " and count " +
+                           FormatDimensions(selection.count) + " exceed the shape " +
+                           FormatDimensions(ConvertOrder(shape, is_column_major)) +
+                           " of variable \"" + target.name + "\"");
+  }
+  const MemoryBox memory = MemoryBox::Select(data, target.element_size, count,
+                                             ConvertOrder(selection.memory_start, is_column_major),
+                                             ConvertOrder(selection.memory_count, is_column_major));
+  const std::string dtype = GetDtype(variable.type);
+  const bool may_overlap = !selects_block && MayBlocksOverlap(target.name);
+  const size_t first_read = reads_.size();
+  const size_t end_index = selects_block ? block_id + 1 : variable.blocks.size();
+  Dims part_start(shape.size());
+  Dims part_count(shape.size());
+  std::vector<rostrum_range> ranges(shape.size());
+  for (size_t index = block_id; index < end_index; ++index) {
+    const IndexedBlock& block = variable.blocks[index];
+    const Dims& block_start = selects_block ? origin : block.start;
+    size_t axis = 0;
+    for (; axis < shape.size(); ++axis) {
+      const size_t first = std::max(start[axis], block_start[axis]);
+      const size_t end = std::min(start[axis] + count[axis], block_start[axis] + block.count[axis]);
+      if (first >= end) break;
+      part_start[axis] = first - start[axis];
+      part_count[axis] = end - first;
+      ranges[axis] = {static_cast<int64_t>(first - block_start[axis]),
+                      static_cast<int64_t>(end - first), 1};
+    }
+    if (axis < shape.size()) continue;
+    if (part_count == count) reads_.resize(first_read);  // It hides all earlier blocks.
+    reads_.push_back({target.name, dtype, index, ranges, memory.SelectPart(part_start, part_count),
+                      may_overlap && reads_.size() > first_read});
+  }
+}
+
+void StepReader::PerformGets() {
+  const std::vector<BlockRead> reads = std::exchange(reads_, {});
+  std::vector<rostrum_array> destinations;
+  destinations.reserve(reads.size());
+  std::vector<rostrum_array_read> batch;
+  const auto read_batch = [&] {
+    const rostrum_status status =
+        rostrum_read_step(cursor_.step(), batch.data(), batch.size(), connection_.timeout(), nullptr);
+    has_failed_ |= status != ROSTRUM_OK;
+    connection_.CheckStatus(status);
+    batch.clear();
+  };
+  for (const BlockRead& read : reads) {
+    if (read.follows_earlier_reads) read_batch();
+    destinations.push_back(read.destination.Describe(nullptr, read.dtype.c_str()));
+    batch.push_back({read.variable.c_str(), read.ranges.data(), read.ranges.size(),
+                     &destinations.back(), nullptr, 0, &read.block_index});
+  }
+  if (!batch.empty()) read_batch();
+}
+
+// Programs compute after EndStep, so the step is acknowledged only at the next BeginStep or at Close.
+void StepReader::EndStep() {
+  if (!engine_.is_in_step) connection_.ThrowError("EndStep was called without BeginStep");
+  engine_.is_in_step = false;
+  PerformGets();
+}
+
+void StepReader::Close() {
+  // The variables outlast the engine, until the IO opens another reader.
+  for (const auto& [name, variable] : engine_.io->GetVariables()) {
+    if (variable->reader == &engine_) variable->reader = nullptr;
+  }
+  if (has_failed_) return;
+  if (engine_.is_in_step) {
+    EndStep();  // The program has abandoned the step, so the next reader receives it again.
+  } else {
+    cursor_.AcknowledgeStep();
+  }
+}
+
+}  // namespace rostrum::adios2_engine
