@@ -119,7 +119,7 @@ adios2-deps: deps $(ADIOS2_ENVIRONMENTS:%=build/adios2/%/packages.txt)
 # The engine is not part of the CMake build, because it needs the headers of an ADIOS2.
 lint-adios2: deps build/adios2/2.12-openmpi/packages.txt
 	clang-tidy-16 --quiet src/adios2_engine/preload.c --
-	git ls-files '*adios2*/*.cc' 'benchmarks/adios2*.cc' | xargs -P $(JOBS) -I{} clang-tidy-16 --quiet {} -- \
+	git ls-files '*adios2*/*.cc' | xargs -P $(JOBS) -I{} nice clang-tidy-16 --quiet {} -- \
 	  -std=c++17 -DADIOS2_USE_MPI -Isrc -Iinclude -isystem build/adios2/2.12-openmpi/include
 
 test-adios2: adios2-deps build

@@ -150,9 +150,14 @@ void StepReader::GetValues(const std::string& name, const IndexedVariable& varia
   }
   VisitType(variable.type, [&](auto type) {
     using T = decltype(type);
+    T* values = reinterpret_cast<T*>(
+        MemoryBox::Select(data, sizeof(T), count, selection.memory_start, selection.memory_count).data);
     for (const IndexedBlock& block : variable.blocks) {
       const size_t index = block.writer_rank - start.front();
-      if (index < count.front()) static_cast<T*>(data)[index] = DecodeElement<T>(block.value);
+      if (index >= count.front()) continue;
+      // adios2_reorganize passes zeroed memory as a string, which survives a copy but not a move.
+      const T value = DecodeElement<T>(block.value);
+      values[index] = value;
     }
   });
 }
@@ -165,7 +170,7 @@ bool StepReader::MayBlocksOverlap(const std::string& name) const {
   return status != ROSTRUM_OK;
 }
 
-// As in BP5, elements that no block covers stay unchanged, and later blocks replace earlier ones.
+// Elements that no block covers stay unchanged, as with BP5. Later blocks replace earlier ones.
 void StepReader::AddReads(const VariableBase& target, const IndexedVariable& variable, void* data,
                           const ReadSelection& selection) {
   const bool selects_block =

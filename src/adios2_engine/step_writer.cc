@@ -116,12 +116,12 @@ void StepWriter::Put(VariableBase& variable, const void* data, bool is_deferred)
 }
 
 size_t StepWriter::PrepareSpan(VariableBase& variable) {
-  const auto record = metadata_.variables.find(variable.name);
-  if (record != metadata_.variables.end()) return record->second.blocks.size();
-  VisitType(variable.type, [&](auto type) {
-    static_cast<adios2::core::Variable<decltype(type)>&>(variable).spans.clear();
+  return VisitType(variable.type, [&](auto type) {
+    auto& spans = static_cast<adios2::core::Variable<decltype(type)>&>(variable).spans;
+    // ADIOS2 would reuse an earlier step's span with the same key, and keep its size.
+    if (variables_with_spans_.insert(variable.name).second) spans.clear();
+    return spans.size();
   });
-  return 0;
 }
 
 void StepWriter::PutSpan(VariableBase& variable, void* span, const void* fill_value) {
@@ -260,6 +260,7 @@ void StepWriter::EndStep() {
   ++next_step_;
   metadata_ = {};
   blocks_.clear();
+  variables_with_spans_.clear();
   buffers_.resize(used_buffer_count_);
   used_buffer_count_ = 0;
 }

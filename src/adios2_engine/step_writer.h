@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -54,6 +55,7 @@ class StepWriter {
   bool has_failed_ = false;
   RankMetadata metadata_;
   std::vector<PendingBlock> blocks_;
+  std::set<std::string> variables_with_spans_;
   // Steps mostly repeat their sizes, so the next one reuses these without page faults.
   std::vector<std::vector<char>> buffers_;
   size_t used_buffer_count_ = 0;

@@ -61,18 +61,32 @@ def test_concurrent_reader_sees_what_bp5_shows(workspace, write_options, read_op
     wait_until_retired(workspace)
 
 
-def test_append_continues_rolls_back_and_changes_the_rank_count(workspace):
+def test_append_continues_and_rolls_back(workspace):
     writes = [
-        ("append", 2, {"seed": 1, "steps": 2}),
-        ("append", 3, {"seed": 2, "steps": 3}),
+        ("append", 1, {"seed": 1, "steps": 2}),
+        ("append", 1, {"seed": 2, "steps": 3}),
         ("append", 1, {"seed": 3, "steps": 2, "AppendAfterSteps": 3}),
-        ("append", 2, {"seed": 4, "steps": 1, "AppendAfterSteps": -2}),
-        ("append", 2, {"seed": 5, "steps": 1, "AppendAfterSteps": 100}),
+        ("append", 1, {"seed": 4, "steps": 1, "AppendAfterSteps": -2}),
+        ("append", 1, {"seed": 5, "steps": 1, "AppendAfterSteps": 100}),
     ]
     for mode, rank_count, options in writes:
         workspace.run_exchange(mode, "data.bp", rank_count, **options)
     assert_same_lines(read_stream(workspace), read_through_bp5(workspace, *writes))
     assert list_steps(workspace, "actual") == list(range(6))
+
+
+def test_append_on_another_rank_count(workspace):
+    workspace.run_exchange("write", "data.bp", 3, steps=1)
+    workspace.run_exchange("append", "data.bp", 2, steps=1)
+    # BP5 crashes when it reads what several ranks have appended, so each
+    # step is compared with a file of its own.
+    for step, rank_count in enumerate([3, 2]):
+        workspace.run_exchange("write", "file.bp", rank_count, engine="bp5", steps=step + 1)
+        workspace.run_exchange("read", "file.bp", 1, engine="bp5", output=f"file{step}")
+    workspace.run_exchange("read", "data.bp", 1, output="actual")
+    second_file = workspace.read_outputs("file1")
+    expected = workspace.read_outputs("file0") + second_file[second_file.index("step 1") :]
+    assert_same_lines(workspace.read_outputs("actual"), expected)
 
 
 def test_append_continues_after_consumed_steps(workspace):

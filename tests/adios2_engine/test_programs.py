@@ -142,11 +142,12 @@ def test_warpx_into_openpmd_api_while_a_node_dies(fault_workspace):
     expected = list_results(workspace.start_script("openpmd_reader.py", "diags/output/openpmd.bp5"))
     assert sum(line.startswith("iteration") for line in expected) == 6
 
-    name = "diags/output/openpmd.sst"
+    name = "diags/output/openpmd"  # openPMD-api opens it without the extension.
     parameters = ["output.openpmd_backend=sst", "output.adios2_engine.parameters.Node=n0"]
     writer = workspace.start_program(*warpx, *parameters, **options)
     client, pattern = workspace.cluster.connect("n1"), workspace.get_stream(name) + "/*"
     workspace.cluster.wait_until(lambda: list(client.list_versions(pattern)), timeout=300)
     workspace.cluster.get_node("n0").kill()
-    assert list_results(workspace.start_script("openpmd_reader.py", name, **options)) == expected
+    reader = workspace.start_script("openpmd_reader.py", f"{name}.sst", **options)
+    assert list_results(reader) == expected
     writer.wait_for_success()

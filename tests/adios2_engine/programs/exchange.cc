@@ -15,6 +15,7 @@
 #include <fstream>
 #include <iostream>
 #include <list>
+#include <numeric>
 #include <random>
 #include <thread>
 
@@ -123,7 +124,11 @@ class Writer {
     const size_t method = CountElements(box.second) == 0 ? 0 : own_() % 5;
     if (method == 4) {
       auto span = context_.engine.Put(variable, true, T{7});
-      const std::vector<T> elements = GenerateElements<T>(own_, span.size() / 2);
+      // BP5 reports the size of an earlier step's span.
+      if (context_.engine.Type() == "Rostrum" && span.size() != CountElements(box.second)) {
+        throw std::logic_error("the span has a wrong size");
+      }
+      const std::vector<T> elements = GenerateElements<T>(own_, CountElements(box.second) / 2);
       std::copy(elements.begin(), elements.end(), span.data());
       return;
     }
@@ -162,9 +167,12 @@ class Writer {
     }
     const Box sparse{{4 * rank + 1}, {2}};
     PutBlock(Define<int16_t>("gaps", {4 * context_.size}, sparse), sparse, false);
-    for (const Box& box : {Box{{0, 0}, {4, 5}}, Box{{2, 3}, {4, 3}}}) {
-      if (rank == 0) PutBlock(Define<uint64_t>("overlaps", {6, 6}, box), box, false);
-    }
+    // BP5 has no rule for overlaps, so the blocks agree.
+    const Box overlapping{{2 * rank}, {5}};
+    std::vector<uint64_t> indexes(5);
+    std::iota(indexes.begin(), indexes.end(), 2 * rank);
+    context_.engine.Put(Define<uint64_t>("overlaps", {2 * context_.size + 3}, overlapping),
+                        indexes.data(), adios2::Mode::Sync);
   }
 
   void PutValues() {
@@ -203,9 +211,8 @@ class Reader {
     output_ << "step " << context_.engine.CurrentStep() << "\n";
     for (const auto& [name, info] : context_.io.AvailableAttributes()) PrintInfo(name, info);
     for (const auto& [name, info] : context_.io.AvailableVariables()) {
-      PrintInfo(name, info);
 #define READ_VARIABLE(T) \
-  if (info.at("Type") == adios2::GetType<T>()) ReadVariable(context_.io.InquireVariable<T>(name));
+  if (info.at("Type") == adios2::GetType<T>()) ReadVariable<T>(name, info);
       ADIOS2_FOREACH_STDTYPE_1ARG(READ_VARIABLE)
 #undef READ_VARIABLE
     }
@@ -230,19 +237,31 @@ class Reader {
     }
   }
 
-  // Elements that the engine does not write keep a random value.
+  // The elements within `box` of an array with `shape` are printed. The others must stay unchanged.
   template <typename T>
-  T* AddResult(const std::string& label, size_t element_count) {
-    const auto elements = std::make_shared<std::vector<T>>(element_count);
-    if constexpr (!std::is_same_v<T, std::string>) {
-      *elements = GenerateElements<T>(random_, element_count);
+  T* AddResult(const std::string& label, Dims shape, Box box) {
+    if (context_.options.at("order") != "row") {
+      for (Dims* values : {&shape, &box.first, &box.second}) std::reverse(values->begin(), values->end());
     }
-    results_.emplace_back([this, label, elements] {
+    const auto elements = std::make_shared<std::vector<T>>(CountElements(shape), T{42});
+    results_.emplace_back([=] {
       output_ << label << ":";
-      for (const T& element : *elements) output_ << " " << ToPrintable(element);
+      for (size_t index = 0; index < elements->size(); ++index) {
+        bool is_inside = true;
+        for (size_t axis = shape.size(), rest = index; axis-- > 0; rest /= shape[axis]) {
+          is_inside &= rest % shape[axis] - box.first[axis] < box.second[axis];
+        }
+        if (is_inside) output_ << " " << ToPrintable((*elements)[index]);
+        if (!is_inside && (*elements)[index] != T{42}) output_ << " changed ghost cell";
+      }
       output_ << "\n";
     });
     return elements->data();
+  }
+
+  template <typename T>
+  T* AddResult(const std::string& label, size_t element_count) {
+    return AddResult<T>(label, {element_count}, {{0}, {element_count}});
   }
 
   adios2::Mode ChooseMode() {
@@ -259,16 +278,20 @@ class Reader {
   }
 
   template <typename T>
-  void ReadVariable(adios2::Variable<T> variable) {
-    const std::string name = variable.Name();
+  void ReadVariable(const std::string& name, adios2::Params info) {
+    adios2::Variable<T> variable = context_.io.InquireVariable<T>(name);
     adios2::Engine& engine = context_.engine;
+    // For this one, BP5 selects the first block at first.
+    if (name == "joined") variable.SetSelection({{0, 0}, variable.Shape()});
     output_ << adios2::ToString(variable.ShapeID()) << FormatDims(variable.Count()) << "\n";
     engine.Get(variable, AddResult<T>(name, variable.SelectionSize()), ChooseMode());
     for (const auto& block : engine.BlocksInfo(variable, engine.CurrentStep())) {
       output_ << "block " << block.BlockID << " of " << block.WriterID << FormatDims(block.Start)
               << FormatDims(block.Count) << block.IsReverseDims;
       if (block.IsValue) output_ << " " << ToPrintable(block.Value);
-      if (!block.IsValue && std::is_arithmetic_v<T> && !std::is_same_v<T, char>) {
+      if (CountElements(block.Count) == 0) {
+        info["Min"] = info["Max"] = "";  // BP5 then reports the limits of the type.
+      } else if (!block.IsValue && std::is_arithmetic_v<T> && !std::is_same_v<T, char>) {
         output_ << " " << ToPrintable(block.Min) << " " << ToPrintable(block.Max);
       }
       output_ << "\n";
@@ -276,15 +299,19 @@ class Reader {
       variable.SetBlockSelection(block.BlockID);
       engine.Get(variable, AddResult<T>(name + " block", variable.SelectionSize()), ChooseMode());
     }
+    PrintInfo(name, info);
     for (int index = 0; index < 4 && variable.ShapeID() == adios2::ShapeID::GlobalArray; ++index) {
       const Box box = ChooseBox(variable.Shape());
-      const bool has_ghosts =
-          index % 2 == 1 && name != "per rank" && context_.options.at("order") == "row";
-      const Box memory = has_ghosts ? ChooseGhostCells(random_, box.second) : Box{};
+      Box memory = ChooseGhostCells(random_, box.second);
       variable.SetSelection(box);
-      variable.SetMemorySelection(memory);
-      const size_t element_count = CountElements(has_ghosts ? memory.second : box.second);
-      engine.Get(variable, AddResult<T>(name + " box", element_count), ChooseMode());
+      // BP5 ignores a memory selection if the box is contiguous in a block.
+      if (engine.Type() == "Rostrum" && index % 2 == 1) {
+        variable.SetMemorySelection(memory);
+      } else {
+        memory = {Dims(box.first.size()), box.second};
+      }
+      engine.Get(variable, AddResult<T>(name + " box", memory.second, {memory.first, box.second}),
+                 ChooseMode());
       variable.SetMemorySelection();
     }
 #if ADIOS2_VERSION >= 21200

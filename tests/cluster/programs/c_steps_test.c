@@ -67,6 +67,7 @@ static void check_reads(rostrum_step* step) {
   EXPECT(memcmp(column, expected_column, sizeof(column)) == 0);
   EXPECT(memcmp(objects[1]->payload.arrays->data, expected_row, sizeof(expected_row)) == 0);
   for (int index = 0; index < 2; ++index) rostrum_free_object(objects[index]);
+//BLOCK
 }
 
 int main(void) {
