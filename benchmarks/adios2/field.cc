@@ -63,12 +63,14 @@ void RunSide(const std::vector<std::string>& arguments) {
   io.SetParameters(arguments.at(8));
   const bool is_writer = role == "write";
   if (is_writer) io.DefineVariable<double>("c", {length, length, length}, box.first, box.second);
-  adios2::Engine engine = io.Open(arguments[2], is_writer ? adios2::Mode::Write : adios2::Mode::Read);
+  adios2::Engine engine =
+      io.Open(arguments[2], is_writer ? adios2::Mode::Write : adios2::Mode::Read);
   std::vector<double> start_times;
   std::vector<double> end_times;
   const double period = std::stod(arguments.at(7));
   for (size_t step = 0; step < std::stoul(arguments.at(5)); ++step) {
-    if (is_writer) VisitElements(box, length, step, [&](size_t i, double value) { cells[i] = value; });
+    if (is_writer)
+      VisitElements(box, length, step, [&](size_t i, double value) { cells[i] = value; });
     const double step_time = std::stod(arguments.at(6)) + period * step;
     SleepUntil(step_time);
     start_times.push_back(GetTime());

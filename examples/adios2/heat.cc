@@ -31,8 +31,12 @@ class Strip {
     }
   }
 
-  adios2::Box<adios2::Dims> GetSelection() const { return {{first_row_, 0}, {row_count_, kLength}}; }
-  adios2::Box<adios2::Dims> GetMemorySelection() const { return {{1, 0}, {row_count_ + 2, kLength}}; }
+  adios2::Box<adios2::Dims> GetSelection() const {
+    return {{first_row_, 0}, {row_count_, kLength}};
+  }
+  adios2::Box<adios2::Dims> GetMemorySelection() const {
+    return {{1, 0}, {row_count_ + 2, kLength}};
+  }
   const double* data() const { return cells_.data(); }
 
   void Advance() {

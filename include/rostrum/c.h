@@ -363,8 +363,8 @@ rostrum_status rostrum_begin_run_with_options(rostrum_client* client, const char
                                               int64_t name_count,
                                               const rostrum_run_options* options, double timeout,
                                               int64_t* run, int64_t* step);
-/* Sets `run` to the current run, or to 0 before the first, and `newest_complete_step` to a step that
- * may have retired, or to ROSTRUM_NONE. */
+/* Sets `run` to the current run, or to 0 before the first, and `newest_complete_step` to a step
+ * that may have retired, or to ROSTRUM_NONE. */
 rostrum_status rostrum_get_run(rostrum_client* client, const char* stream, double timeout,
                                int64_t* run, int64_t* newest_complete_step);
 /* Sets `step` to ROSTRUM_NONE if no step is complete. */

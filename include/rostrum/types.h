@@ -46,8 +46,8 @@ struct RunStatus {
   RunId id = 0;
   std::optional<int64_t> step;  // As in Run.
   uint64_t name_count = 0;
-  uint64_t rollback_count = 0;  // Of all runs. Their versions have retired.
-  RunId next_id = 1;            // Of the run that would replace this one.
+  uint64_t rollback_count = 0;                  // Of all runs. Their versions have retired.
+  RunId next_id = 1;                            // Of the run that would replace this one.
   std::optional<int64_t> newest_complete_step;  // Of all runs. It may have retired.
 };
 

@@ -1,4 +1,5 @@
-// Registers the engine with ADIOS2, and forwards its virtual functions to a StepWriter or StepReader.
+// Registers the engine with ADIOS2, and forwards its virtual functions to a StepWriter or
+// StepReader.
 #include <optional>
 #include <sstream>
 
@@ -43,17 +44,21 @@ template <typename Handler>
 VirtualTable CreateCommonTable() {
   using Self = HandlerEngine<Handler>;
   VirtualTable table;
-  table.Override(slot::kBeginStep, +[](Self& engine, adios2::StepMode, float timeout) {
-    return engine.GetHandler().BeginStep(timeout);
-  });
-  table.Override(slot::kCurrentStep,
-                 +[](Self& engine) { return engine.GetHandler().GetCurrentStep(); });
-  table.Override(slot::kCountSteps, +[](Self& engine) { return engine.GetHandler().CountSteps(); });
-  table.Override(slot::kEndStep, +[](Self& engine) { engine.GetHandler().EndStep(); });
-  table.Override(slot::kClose, +[](Self& engine, int /*transport_index*/) {
-    engine.GetHandler().Close();
-    engine.handler.reset();
-  });
+  table.Override(
+      slot::kBeginStep, +[](Self& engine, adios2::StepMode, float timeout) {
+        return engine.GetHandler().BeginStep(timeout);
+      });
+  table.Override(
+      slot::kCurrentStep, +[](Self& engine) { return engine.GetHandler().GetCurrentStep(); });
+  table.Override(
+      slot::kCountSteps, +[](Self& engine) { return engine.GetHandler().CountSteps(); });
+  table.Override(
+      slot::kEndStep, +[](Self& engine) { engine.GetHandler().EndStep(); });
+  table.Override(
+      slot::kClose, +[](Self& engine, int /*transport_index*/) {
+        engine.GetHandler().Close();
+        engine.handler.reset();
+      });
   return table;
 }
 
@@ -86,16 +91,17 @@ VirtualTable CreateWriterTable() {
   table.Override(slot::kGetSpanData, GetSpanData, slot::kSpanTypeCount);
   table.Override(slot::kPerformPuts, PerformPuts);
   table.Override(slot::kPerformDataWrite, PerformPuts);
-  table.Override(slot::kFlush, +[](WriterEngine&, int /*transport_index*/) {});
+  table.Override(
+      slot::kFlush, +[](WriterEngine&, int /*transport_index*/) {});
   return table;
 }
 
 template <bool IsDeferred>
 void GetVariable(ReaderEngine& engine, VariableBase& variable, void* data) {
-  ReadSelection selection{variable.block_id,     variable.start,
-                          variable.count,        variable.memory_start,
-                          variable.memory_count, variable.first_selected_step,
-                          variable.selected_step_count};
+  ReadSelection selection{
+      variable.block_id,           variable.start,        variable.count,
+      variable.memory_start,       variable.memory_count, variable.first_selected_step,
+      variable.selected_step_count};
   if (variable.selection_type == adios2::SelectionType::WriteBlock || variable.start.empty()) {
     selection.start = selection.count = {};
   }
@@ -138,7 +144,8 @@ VirtualTable CreateReaderTable() {
   table.Override(slot::kGetSelection, GetSelection<false>, slot::kTypeCount, 2);
   table.Override(slot::kGetSelection + 1, GetSelection<true>, slot::kTypeCount, 2);
 #endif
-  table.Override(slot::kPerformGets, +[](ReaderEngine& engine) { engine.GetHandler().PerformGets(); });
+  table.Override(
+      slot::kPerformGets, +[](ReaderEngine& engine) { engine.GetHandler().PerformGets(); });
   table.Override(slot::kListBlocks, ListBlocks);
   table.Override(slot::kGetMinMax, GetMinMax);
   return table;

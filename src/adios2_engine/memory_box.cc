@@ -6,7 +6,8 @@ namespace rostrum::adios2_engine {
 
 std::string FormatDimensions(const adios2::Dims& dimensions) {
   std::string text;
-  for (const size_t length : dimensions) text += (text.empty() ? "" : ", ") + std::to_string(length);
+  for (const size_t length : dimensions)
+    text += (text.empty() ? "" : ", ") + std::to_string(length);
   return "(" + text + ")";
 }
 

@@ -58,8 +58,9 @@ void StepCursor::Subscribe() {
     options.reader_size = 1;
   }
   rostrum_step_subscription* subscription = nullptr;
-  connection_.CheckStatus(rostrum_subscribe_steps(connection_.client(), connection_.stream().c_str(),
-                                                  &options, connection_.timeout(), &subscription));
+  connection_.CheckStatus(rostrum_subscribe_steps(connection_.client(),
+                                                  connection_.stream().c_str(), &options,
+                                                  connection_.timeout(), &subscription));
   subscription_.reset(subscription);
 }
 

@@ -25,11 +25,13 @@ void JoinBlocks(IndexedVariable& variable) {
 }
 
 bool HasMatchingDimensions(const IndexedVariable& variable) {
-  return std::all_of(variable.blocks.begin(), variable.blocks.end(), [&](const IndexedBlock& block) {
-    return block.count.size() == variable.blocks.front().count.size() &&
-           (variable.kind != ShapeID::GlobalArray || (block.start.size() == variable.shape.size() &&
-                                                      block.count.size() == variable.shape.size()));
-  });
+  return std::all_of(variable.blocks.begin(), variable.blocks.end(),
+                     [&](const IndexedBlock& block) {
+                       return block.count.size() == variable.blocks.front().count.size() &&
+                              (variable.kind != ShapeID::GlobalArray ||
+                               (block.start.size() == variable.shape.size() &&
+                                block.count.size() == variable.shape.size()));
+                     });
 }
 
 adios2::MinMaxStruct MergeMinMax(adios2::DataType type, const IndexedBlock* first,

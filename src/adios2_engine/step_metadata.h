@@ -1,4 +1,5 @@
-// What a writer's rank stores about a step besides its arrays. All dimensions are in row-major order.
+// What a writer's rank stores about a step besides its arrays. All dimensions are in row-major
+// order.
 #pragma once
 
 #include <adios2/common/ADIOSTypes.h>

@@ -12,7 +12,8 @@ using adios2::Dims;
 using adios2::ShapeID;
 using adios2::core::VariableBase;
 
-const StreamConnection& RequireStreamingMode(const StreamConnection& connection, adios2::Mode mode) {
+const StreamConnection& RequireStreamingMode(const StreamConnection& connection,
+                                             adios2::Mode mode) {
   if (mode == adios2::Mode::Read) return connection;
   connection.ThrowError(
       "the engine does not support Mode::ReadRandomAccess, because steps retire once they are "
@@ -30,7 +31,8 @@ void RemoveReaderVariables(adios2::core::IO& io, const adios2::core::Engine* rea
 
 }  // namespace
 
-StepReader::StepReader(adios2::core::Engine& engine, const std::string& file_name, adios2::Mode mode)
+StepReader::StepReader(adios2::core::Engine& engine, const std::string& file_name,
+                       adios2::Mode mode)
     : engine_(engine),
       connection_(*engine.io, file_name, GetCommunicator(engine)),
       cursor_(RequireStreamingMode(connection_, mode)) {
@@ -71,9 +73,10 @@ void StepReader::LoadIndex() {
 
 void StepReader::DefineVariables() {
   for (const auto& [name, indexed] : index_.variables) {
-    VariableBase& variable = *VisitType(indexed.type, [&, &name = name](auto type) -> VariableBase* {
-      return &engine_.io->DefineVariable<decltype(type)>(name, {}, {}, {}, false);
-    });
+    VariableBase& variable =
+        *VisitType(indexed.type, [&, &name = name](auto type) -> VariableBase* {
+          return &engine_.io->DefineVariable<decltype(type)>(name, {}, {}, {}, false);
+        });
     variable.reader = &engine_;
     variable.available_step_count = 1;
     if (indexed.kind == ShapeID::GlobalValue) continue;
@@ -151,7 +154,8 @@ void StepReader::GetValues(const std::string& name, const IndexedVariable& varia
   VisitType(variable.type, [&](auto type) {
     using T = decltype(type);
     T* values = reinterpret_cast<T*>(
-        MemoryBox::Select(data, sizeof(T), count, selection.memory_start, selection.memory_count).data);
+        MemoryBox::Select(data, sizeof(T), count, selection.memory_start, selection.memory_count)
+            .data);
     for (const IndexedBlock& block : variable.blocks) {
       const size_t index = block.writer_rank - start.front();
       if (index >= count.front()) continue;
@@ -184,8 +188,10 @@ void StepReader::AddReads(const VariableBase& target, const IndexedVariable& var
   const bool is_column_major = connection_.is_column_major();
   const Dims& shape = selects_block ? variable.blocks[block_id].count : variable.shape;
   const Dims origin(shape.size());
-  const Dims count = selection.count.empty() ? shape : ConvertOrder(selection.count, is_column_major);
-  const Dims start = selection.start.empty() ? origin : ConvertOrder(selection.start, is_column_major);
+  const Dims count =
+      selection.count.empty() ? shape : ConvertOrder(selection.count, is_column_major);
+  const Dims start =
+      selection.start.empty() ? origin : ConvertOrder(selection.start, is_column_major);
   if (std::count(count.begin(), count.end(), 0) > 0) return;
   if (!IsBoxWithin(start, count, shape)) {
     connection_.ThrowError("start " + FormatDimensions(selection.start) + " and count " +
@@ -229,8 +235,8 @@ void StepReader::PerformGets() {
   destinations.reserve(reads.size());
   std::vector<rostrum_array_read> batch;
   const auto read_batch = [&] {
-    const rostrum_status status =
-        rostrum_read_step(cursor_.step(), batch.data(), batch.size(), connection_.timeout(), nullptr);
+    const rostrum_status status = rostrum_read_step(cursor_.step(), batch.data(), batch.size(),
+                                                    connection_.timeout(), nullptr);
     has_failed_ |= status != ROSTRUM_OK;
     connection_.CheckStatus(status);
     batch.clear();
@@ -244,7 +250,8 @@ void StepReader::PerformGets() {
   if (!batch.empty()) read_batch();
 }
 
-// Programs compute after EndStep, so the step is acknowledged only at the next BeginStep or at Close.
+// Programs compute after EndStep, so the step is acknowledged only at the next BeginStep or at
+// Close.
 void StepReader::EndStep() {
   if (!engine_.is_in_step) connection_.ThrowError("EndStep was called without BeginStep");
   engine_.is_in_step = false;

@@ -45,7 +45,8 @@ AttributeRecord DescribeAttribute(const adios2::core::AttributeBase& base) {
     if (base.is_single_value) {
       record.elements.push_back(EncodeElement(attribute.value));
     } else {
-      for (const auto& element : attribute.elements) record.elements.push_back(EncodeElement(element));
+      for (const auto& element : attribute.elements)
+        record.elements.push_back(EncodeElement(element));
     }
   });
   return record;
@@ -53,7 +54,8 @@ AttributeRecord DescribeAttribute(const adios2::core::AttributeBase& base) {
 
 }  // namespace
 
-StepWriter::StepWriter(adios2::core::Engine& engine, const std::string& file_name, adios2::Mode mode)
+StepWriter::StepWriter(adios2::core::Engine& engine, const std::string& file_name,
+                       adios2::Mode mode)
     : engine_(engine),
       connection_(*engine.io, file_name, GetCommunicator(engine)),
       has_statistics_(connection_.parameters().GetInteger("StatsLevel") != 0),
@@ -205,7 +207,8 @@ void StepWriter::PutVersion() {
         if constexpr (std::is_arithmetic_v<T>) ComputeMinMax<T>(pending.memory, record);
       });
     }
-    // ADIOS2 accepts blocks that exceed the shape. Blocks without a start have a shape of their own.
+    // ADIOS2 accepts blocks that exceed the shape. Blocks without a start have a shape of their
+    // own.
     Geometry& geometry = geometries.emplace_back(
         Geometry{GetDtype(variable.type), adios2::Dims(record.count.size()), record.count});
     for (size_t axis = 0; axis < record.start.size() && pending.memory.CountBytes() > 0; ++axis) {
@@ -220,7 +223,8 @@ void StepWriter::PutVersion() {
   }
   metadata_.is_column_major = connection_.is_column_major();
   const std::string encoding = EncodeMetadata(metadata_);
-  const MemoryBox encoding_memory = MemoryBox::Select(encoding.data(), 1, {encoding.size()}, {}, {});
+  const MemoryBox encoding_memory =
+      MemoryBox::Select(encoding.data(), 1, {encoding.size()}, {}, {});
   arrays.push_back(encoding_memory.Describe(kMetadataArray, "|u1"));
   blocks.emplace_back();
 

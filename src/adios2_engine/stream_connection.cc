@@ -33,7 +33,8 @@ std::optional<Number> ParseNumber(const std::string& text) {
 
 // Two names denote one stream exactly if they would denote one file.
 std::string ConvertToStreamName(const std::string& file_name) {
-  std::filesystem::path path = std::filesystem::weakly_canonical(std::filesystem::absolute(file_name));
+  std::filesystem::path path =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(file_name));
   if (!path.has_filename()) path = path.parent_path();
   std::string stream;
   for (const char character : path.relative_path().string()) {

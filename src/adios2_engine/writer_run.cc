@@ -63,7 +63,8 @@ void RetireFromStep(const StreamConnection& connection, int64_t step) {
 
 // AppendAfterSteps means what it does for BP5: the number of steps to keep, or if it is negative,
 // -1 minus the number to discard.
-int64_t ChooseAppendStep(std::optional<int64_t> append_after_steps, const StreamProgress& progress) {
+int64_t ChooseAppendStep(std::optional<int64_t> append_after_steps,
+                         const StreamProgress& progress) {
   const int64_t kept_count = append_after_steps.value_or(-1);
   if (kept_count < 0) return std::max<int64_t>(progress.step_count + kept_count + 1, 0);
   // A run that follows consumed steps, and ends before its own first one, leaves no count.
@@ -86,9 +87,9 @@ WriterRun BeginWriterRun(const StreamConnection& connection, bool appends) {
   while (true) {
     int64_t run = 0;
     int64_t resume_step = 0;
-    const rostrum_status status =
-        rostrum_begin_run(connection.client(), connection.stream().c_str(),
-                          connection.communicator().Size(), connection.timeout(), &run, &resume_step);
+    const rostrum_status status = rostrum_begin_run(
+        connection.client(), connection.stream().c_str(), connection.communicator().Size(),
+        connection.timeout(), &run, &resume_step);
     const bool is_consumed = status == ROSTRUM_RETIRED;
     if (is_consumed) {
       progress = ReadProgress(connection);

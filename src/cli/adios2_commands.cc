@@ -110,8 +110,8 @@ Status CompileLibrary(const std::vector<std::string>& arguments,
   if (command.empty()) command = {"c++"};
   const std::string temporary = fmt::format("{}.{}.tmp", output.string(), getpid());
   const ScopeExit remove_temporary([&] { unlink(temporary.c_str()); });
-  command.insert(command.end(),
-                 {"-O3", "-fPIC", "-shared", "-Wno-psabi", "-Wl,--as-needed,-z,defs", "-o", temporary});
+  command.insert(command.end(), {"-O3", "-fPIC", "-shared", "-Wno-psabi", "-Wl,--as-needed,-z,defs",
+                                 "-o", temporary});
   command.insert(command.end(), arguments.begin(), arguments.end());
   if (const Result<std::string> result = RunProgram({command}, {kNoTimeout}); !result.ok()) {
     return MakeError(ErrorCode::kIoError, "cannot compile the engine; CXX selects the compiler: {}",
@@ -129,9 +129,13 @@ Status BuildEngine(const std::filesystem::path& prefix) {
   std::filesystem::create_directories(paths->output_directory);
 
   const std::filesystem::path libraries = paths->installation / ROSTRUM_LIBRARY_DIRECTORY;
-  std::vector<std::string> arguments{"-std=c++17", "-I", paths->source_directory.parent_path(),
-                                     "-I",         paths->installation / "include",
-                                     "-isystem",   prefix / "include"};
+  std::vector<std::string> arguments{"-std=c++17",
+                                     "-I",
+                                     paths->source_directory.parent_path(),
+                                     "-I",
+                                     paths->installation / "include",
+                                     "-isystem",
+                                     prefix / "include"};
   // As one translation unit, the sources compile in half the time.
   for (const std::filesystem::path& source : paths->sources) {
     if (source.extension() != ".cc") continue;
@@ -140,9 +144,9 @@ Status BuildEngine(const std::filesystem::path& prefix) {
   }
   // The program has loaded its own libadios2_core before the engine, which has no path to one.
   const bool uses_lib64 = std::filesystem::exists(prefix / "lib64/libadios2_core.so");
-  arguments.insert(arguments.end(),
-                   {prefix / (uses_lib64 ? "lib64" : "lib") / "libadios2_core.so",
-                    libraries / "librostrum.so", "-Xlinker", "-rpath", "-Xlinker", libraries, "-ldl"});
+  arguments.insert(arguments.end(), {prefix / (uses_lib64 ? "lib64" : "lib") / "libadios2_core.so",
+                                     libraries / "librostrum.so", "-Xlinker", "-rpath", "-Xlinker",
+                                     libraries, "-ldl"});
   const std::filesystem::path engine =
       paths->output_directory / fmt::format("{}{}.so", kEngineFilePrefix, *version);
   ROSTRUM_RETURN_IF_ERROR(CompileLibrary(arguments, engine));
@@ -204,8 +208,9 @@ void AddAdios2Commands(CLI::App& app) {
       ->transform(CLI::IsMember({"sst", "ssc", "dataman"}, CLI::ignore_case))
       ->allow_extra_args(false);
   run.add_option("COMMAND", arguments->command, "After --")->required();
-  SetAction(run,
-            [arguments] { return ExecuteWithEngine(arguments->command, arguments->replaced_types); });
+  SetAction(run, [arguments] {
+    return ExecuteWithEngine(arguments->command, arguments->replaced_types);
+  });
 }
 
 }  // namespace rostrum

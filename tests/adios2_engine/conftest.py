@@ -1,7 +1,6 @@
 import contextlib
 
 import pytest
-
 from installations import ENVIRONMENT_NAMES, Installation, Workspace
 
 

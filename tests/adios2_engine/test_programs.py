@@ -5,9 +5,9 @@ import sys
 
 import numpy as np
 import pytest
+from installations import ENVIRONMENT_NAMES, PROGRAM_DIRECTORY, Installation
 
 from harness import SOURCE_DIRECTORY, make_environment, run_program
-from installations import ENVIRONMENT_NAMES, PROGRAM_DIRECTORY, Installation
 
 
 def run_stream_script(workspace, *arguments, **options):

@@ -144,7 +144,8 @@ Result<std::vector<Object>> Step::Impl::ReadArrays(std::span<const ArrayRead> re
                   .writable = !read.out};
     const auto plan_read = [&]() -> Result<bool> {
       if (read.block_index) {
-        const Result<client::ArrayLayout> block = FindBlock(**layout, read.array, *read.block_index);
+        const Result<client::ArrayLayout> block =
+            FindBlock(**layout, read.array, *read.block_index);
         ROSTRUM_RETURN_IF_ERROR(block);
         return PlanArrayRead(read, *block, object, parts);
       }

@@ -133,8 +133,8 @@ class Writer {
       return;
     }
     const Box memory = method >= 2 && may_have_ghosts ? ChooseGhostCells(own_, box.second) : Box{};
-    const auto elements = std::make_shared<std::vector<T>>(
-        GenerateElements<T>(own_, CountElements(memory.second.empty() ? box.second : memory.second)));
+    const auto elements = std::make_shared<std::vector<T>>(GenerateElements<T>(
+        own_, CountElements(memory.second.empty() ? box.second : memory.second)));
     buffers_.push_back(elements);
     variable.SetMemorySelection(memory);
     const bool is_deferred = method % 2 == 0;
@@ -241,7 +241,8 @@ class Reader {
   template <typename T>
   T* AddResult(const std::string& label, Dims shape, Box box) {
     if (context_.options.at("order") != "row") {
-      for (Dims* values : {&shape, &box.first, &box.second}) std::reverse(values->begin(), values->end());
+      for (Dims* values : {&shape, &box.first, &box.second})
+        std::reverse(values->begin(), values->end());
     }
     const auto elements = std::make_shared<std::vector<T>>(CountElements(shape), T{42});
     results_.emplace_back([=] {
@@ -364,8 +365,9 @@ void RunCommand(adios2::ADIOS& adios, Context& context, const std::vector<std::s
   for (const auto& [key, value] : context.options) {
     if (std::isupper(key.front()) != 0) context.io.SetParameter(key, value);
   }
-  const std::map<std::string, adios2::Mode> modes{
-      {"write", adios2::Mode::Write}, {"append", adios2::Mode::Append}, {"read", adios2::Mode::Read}};
+  const std::map<std::string, adios2::Mode> modes{{"write", adios2::Mode::Write},
+                                                  {"append", adios2::Mode::Append},
+                                                  {"read", adios2::Mode::Read}};
   context.engine = context.io.Open(arguments.at(2), modes.at(arguments.at(1)));
   if (arguments[1] == "read") {
     ReadSteps(context);

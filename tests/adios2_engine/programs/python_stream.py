@@ -2,8 +2,9 @@
 
 import sys
 
-import adios2
 import numpy as np
+
+import adios2
 
 mode, engine, name = sys.argv[1:]
 adios = adios2.Adios()

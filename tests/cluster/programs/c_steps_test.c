@@ -57,8 +57,8 @@ static void check_reads(rostrum_step* step) {
   const uint64_t shape[] = {3, 1};
   const rostrum_array out = {NULL, "<i4", 4, 2, shape, NULL, column, 0};
   const rostrum_range column_box[] = {{0, 3, 1}, {1, 1, 1}}, row_box[] = {{1, 1, 1}};
-  rostrum_array_read reads[] = {{"c", column_box, 2, &out, NULL, 0},
-                                {"c", row_box, 1, NULL, NULL, 0}};
+  rostrum_array_read reads[] = {{"c", column_box, 2, &out, NULL, 0, NULL},
+                                {"c", row_box, 1, NULL, NULL, 0, NULL}};
   EXPECT(rostrum_read_step(step, reads, 1, kTimeout, NULL) == ROSTRUM_INVALID_ARGUMENT);
   reads[0].fill_value = &fill_value;
   reads[0].fill_value_size = sizeof(fill_value);
@@ -67,7 +67,34 @@ static void check_reads(rostrum_step* step) {
   EXPECT(memcmp(column, expected_column, sizeof(column)) == 0);
   EXPECT(memcmp(objects[1]->payload.arrays->data, expected_row, sizeof(expected_row)) == 0);
   for (int index = 0; index < 2; ++index) rostrum_free_object(objects[index]);
-//BLOCK
+}
+
+static void check_block_reads(rostrum_step* step) {
+  const int32_t expected_row[] = {10, 11};
+  uint64_t block_index = 1;
+  const rostrum_array_read read = {.array = "c", .block_index = &block_index};
+  rostrum_object* object = NULL;
+  EXPECT_OK(rostrum_read_step(step, &read, 1, kTimeout, &object));
+  EXPECT(object->payload.arrays->shape[0] == 1 && object->payload.arrays->shape[1] == 2);
+  EXPECT(memcmp(object->payload.arrays->data, expected_row, sizeof(expected_row)) == 0);
+  rostrum_free_object(object);
+  block_index = 2;
+  EXPECT(rostrum_read_step(step, &read, 1, kTimeout, &object) == ROSTRUM_INVALID_ARGUMENT);
+}
+
+static void check_run_progress(rostrum_client* client) {
+  int64_t run = -1, step = -1;
+  EXPECT_OK(rostrum_get_run(client, "c_progress", kTimeout, &run, &step));
+  EXPECT(run == 0 && step == ROSTRUM_NONE);
+  rostrum_put_options options = ROSTRUM_PUT_OPTIONS_INIT;
+  EXPECT_OK(rostrum_begin_run(client, "c_progress", 1, kTimeout, &options.run, &step));
+  const rostrum_payload payload = {ROSTRUM_BYTES, "x", 1, NULL, 0};
+  options.step = 5;
+  EXPECT_OK(rostrum_put(client, "c_progress/0", &payload, &options, kTimeout, NULL));
+  EXPECT_OK(rostrum_begin_run(client, "c_progress", 1, kTimeout, &options.run, &step));
+  EXPECT_OK(rostrum_retire_all(client, "c_progress/*", kTimeout, NULL));
+  EXPECT_OK(rostrum_get_run(client, "c_progress", kTimeout, &run, &step));
+  EXPECT(run == 2 && step == 5);
 }
 
 int main(void) {
@@ -94,12 +121,14 @@ int main(void) {
   EXPECT_OK(rostrum_subscribe_steps(client, "c_steps", &options, kTimeout, &subscription));
   EXPECT_OK(rostrum_poll_step(subscription, kTimeout, &step));
   check_reads(step);
+  check_block_reads(step);
   EXPECT_OK(rostrum_ack_step(step, kTimeout));
   rostrum_free_step(step);
   EXPECT_OK(rostrum_poll_step(subscription, kTimeout, &step));
   EXPECT(step == NULL && rostrum_has_step_subscription_ended(subscription));
   EXPECT(rostrum_count_retired_steps(subscription) == 0);
   rostrum_close_step_subscription(subscription);
+  check_run_progress(client);
   rostrum_close_client(client);
   return 0;
 }
