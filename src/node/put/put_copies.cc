@@ -19,6 +19,10 @@ namespace {
 // large, full space.
 constexpr size_t kMaxFailedNodeCount = 2 * kPeerSetSize;
 
+// A standby replica of at least this size avoids this many busy links, at a round trip each.
+constexpr uint64_t kMinBusyLinkBytes = kMiB;
+constexpr uint32_t kMaxBusyNodeCount = 3;
+
 // A client gives its commit up to this long after its own timeout, and does not retry then.
 constexpr Duration kMinRetryTime = std::chrono::seconds(1);
 
@@ -43,7 +47,9 @@ PutCopies::~PutCopies() {
 }
 
 Task<> PutCopies::Start(bool may_forward) {
-  services_.rates.RecordPut(object_.size);
+  if (!object_.IsInline())
+    slow_entry_node_ = services_.rates.GetSlowEntryNode(services_.loop.GetTime());
+  state_.may_restart_upload = !slow_entry_node_;
   if (!services_.use_idle_peer_placement) {
     consumer_nodes_ = services_.hints.GetConsumers(object_);
     state_.consumer_query_time = services_.loop.MakeDeadline(consumer_query_delay_);
@@ -88,6 +94,7 @@ Task<Status> PutCopies::AwaitReservations(TimePoint deadline) {
 Task<Result<std::vector<ReplicaClaim>>> PutCopies::AwaitClaims(uint64_t checksum,
                                                                TimePoint deadline) {
   progress_.is_written = true;
+  state_.may_restart_upload = false;
   state_.deadline = deadline;
   if (!claim_wait_start_time_) claim_wait_start_time_ = services_.loop.GetTime();
   std::optional<ReplicaClaim> local_claim;
@@ -250,6 +257,7 @@ void PutCopies::ApplyAction(const PutAction& action) {
           .is_hedge = std::ranges::any_of(targets_, std::not_fn(&PutTarget::IsActive))};
       if (const auto node = ChooseConsumerNode()) return AddTarget(*node, true, role);
       if (const auto node = ChooseStandbyNode({})) return AddTarget(*node, false, role);
+      if (std::exchange(slow_entry_node_, std::nullopt)) return;
       state_.may_add_target = false;
       retry_time_ =
           std::min(retry_time_, services_.loop.MakeDeadline(services_.hedge.GetTimeout()));
@@ -275,6 +283,9 @@ void PutCopies::ApplyAction(const PutAction& action) {
       return target->SetMode(TargetMode::kRunning);
     case kFetchFromEntry:
       return target->SetSource(progress_.entry_node.value());
+    case kRestartUpload:
+      services_.rates.RecordSlowEntryNode(action.node, services_.loop.GetTime());
+      return target->MarkFailed(Status(ErrorCode::kUnavailable, "the upload was too slow"));
   }
 }
 
@@ -316,6 +327,10 @@ void PutCopies::RecordFailure(const PutTarget& target) {
     return services_.hints.SuspendInlineDeliveries(object_.name);
   }
   services_.placer.RecordFailure(target.node());
+  if (target.is_busy()) {
+    ++busy_node_count_;
+    return;
+  }
   last_failure_ = target.failure();
   if (target.node() == progress_.entry_node) entry_failure_ = target.failure();
   if (target.failure().code() == ErrorCode::kBackpressure) {
@@ -353,6 +368,7 @@ Task<> PutCopies::QueryConsumers(Duration wait_time) {
 
 bool PutCopies::IsCandidate(std::optional<NodeId> slow_node, NodeId node, DomainId domain) const {
   return !IsDomainCovered(domain, slow_node) && !Contains(failed_nodes_, node) &&
+         (progress_.entry_node || node != slow_entry_node_) &&
          std::ranges::find(targets_, node, &PutTarget::node) == targets_.end();
 }
 
@@ -398,6 +414,8 @@ void PutCopies::AddTarget(NodeId node, bool is_for_consumer, PutTarget::Role rol
                               .sources = ListSources(),
                               .is_for_consumer = is_for_consumer,
                               .admission = admission_};
+  request.avoids_busy_link =
+      !is_for_consumer && object_.size >= kMinBusyLinkBytes && busy_node_count_ < kMaxBusyNodeCount;
   targets_.emplace_back(services_, progress_, node, std::move(request), role);
 }
 
