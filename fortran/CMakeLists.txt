@@ -6,8 +6,8 @@ set(types "integer(int8)" "integer(int16)" "integer(int32)" "integer(int64)" "re
           "real(real64)" "complex(real32)" "complex(real64)")
 set(dtypes "|i1" "<i2" "<i4" "<i8" "<f4" "<f8" "<c8" "<c16")
 
-set(parts c_interface.f90 conversions.inc operations.inc steps.inc array_procedures.f90.in)
-set(part_variables c_interface conversions operations steps array_template)
+set(parts c_interface.f90 conversions.inc operations.inc batches.inc steps.inc array_procedures.f90.in)
+set(part_variables c_interface conversions operations batches steps array_template)
 set_directory_properties(PROPERTIES CMAKE_CONFIGURE_DEPENDS "${parts}")
 foreach(part variable IN ZIP_LISTS parts part_variables)
   file(READ ${part} ${variable})
@@ -31,7 +31,7 @@ endforeach()
 
 # Options such as -fno-automatic make local variables static, except in recursive procedures. There
 # gfortran 12 miscompiles character(:) variables and results, so the module has none.
-foreach(variable conversions operations steps array_procedures)
+foreach(variable conversions operations batches steps array_procedures)
   string(REGEX REPLACE "(^|\n)  ((pure )?([a-z]+\\([a-z0-9_]+\\) |logical )?(function|subroutine) )"
          "\\1  recursive \\2" ${variable} "${${variable}}")
 endforeach()

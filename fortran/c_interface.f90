@@ -62,6 +62,11 @@ module rostrum_c_interface
     integer(c_int64_t) :: range_count
   end type
 
+  type, bind(c) :: c_key
+    type(c_ptr) :: name
+    integer(c_int64_t) :: version
+  end type
+
   type, bind(c) :: c_subscribe_options
     integer(c_int64_t) :: struct_size
     type(c_ptr) :: group
@@ -287,6 +292,43 @@ module rostrum_c_interface
       character(kind=c_char), intent(in) :: name(*)
       integer(c_int64_t), value :: version
       real(c_double), value :: timeout
+    end function
+
+    integer(c_int) function rostrum_get_many(client, keys, key_count, options, timeout, objects, &
+        statuses) bind(c)
+      import
+      type(c_ptr), value :: client, options, statuses
+      type(c_key), intent(in) :: keys(*)
+      integer(c_int64_t), value :: key_count
+      real(c_double), value :: timeout
+      type(c_ptr), intent(inout) :: objects(*)
+    end function
+
+    integer(c_int) function rostrum_list_versions(client, pattern, iterator) bind(c)
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: pattern(*)
+      type(c_ptr), intent(inout) :: iterator
+    end function
+
+    integer(c_int) function rostrum_get_next_version(iterator, timeout, object) bind(c)
+      import
+      type(c_ptr), value :: iterator
+      real(c_double), value :: timeout
+      type(c_ptr), intent(inout) :: object
+    end function
+
+    subroutine rostrum_free_version_iterator(iterator) bind(c)
+      import
+      type(c_ptr), value :: iterator
+    end subroutine
+
+    integer(c_int) function rostrum_retire_all(client, pattern, timeout, retired_count) bind(c)
+      import
+      type(c_ptr), value :: client
+      character(kind=c_char), intent(in) :: pattern(*)
+      real(c_double), value :: timeout
+      integer(c_int64_t), intent(inout) :: retired_count
     end function
 
     integer(c_int) function rostrum_begin_run_with_options(client, stream, name_count, options, &

@@ -65,6 +65,13 @@ def test_column_major_blocks_match_numpy(shared_cluster, prefix, tmp_path):
             assert_same_bytes(out, expected, selection)
 
 
+def test_fortran_batches(shared_cluster, prefix, tmp_path):
+    module = query_pkg_config(prefix, "--variable=fortran_source")
+    options = ["-std=f2008", "-fcheck=all,no-array-temps"]
+    program = PROGRAMS / "fortran_batches_test.f90"
+    build_and_run(shared_cluster, prefix, tmp_path, "gfortran", *options, *module, program)
+
+
 def test_fortran_accepts_a_loss_only_on_request(start_cluster, prefix, tmp_path):
     cluster = start_cluster(3, failure_timeout="2s")
     client = cluster.connect("n2")
