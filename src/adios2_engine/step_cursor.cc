@@ -1,5 +1,6 @@
 #include "adios2_engine/step_cursor.h"
 
+#include <algorithm>
 #include <chrono>
 #include <thread>
 
@@ -9,6 +10,16 @@ namespace rostrum::adios2_engine {
 namespace {
 
 constexpr std::chrono::milliseconds kWriterPollInterval{20};
+
+// Otherwise, the listed groups would retire steps that this one has not read.
+void RequireListedGroup(const StreamConnection& connection, const std::string& group) {
+  const UniqueHandle<rostrum_stream_info> info = connection.FindStream();
+  if (!info || info->options->group_count == 0) return;
+  const char* const* groups = info->options->until_consumed;
+  if (std::count(groups, groups + info->options->group_count, group) > 0) return;
+  connection.ThrowError("ReaderGroup is \"" + group +
+                        "\", which the writer's ReaderGroups does not list");
+}
 
 }  // namespace
 
@@ -27,7 +38,8 @@ bool StepCursor::HasWriterOrSteps() const {
   connection_.CheckStatus(
       rostrum_get_run(connection_.client(), stream, connection_.timeout(), &run, &options.step));
   if (run == 0) return false;
-  if (options.step == ROSTRUM_NONE || connection_.IsStreamClosed() == false) return true;
+  const UniqueHandle<rostrum_stream_info> info = connection_.FindStream();
+  if (options.step == ROSTRUM_NONE || !info || info->is_closed == 0) return true;
   rostrum_step* step = nullptr;
   const rostrum_status status =
       rostrum_get_step(connection_.client(), stream, &options, connection_.timeout(), &step);
@@ -54,6 +66,7 @@ void StepCursor::Subscribe() {
   options.group = group.c_str();
   // Unlike a member of a shared group, a collective reader replaces its predecessor at once.
   if (!group.empty()) {
+    RequireListedGroup(connection_, group);
     options.reader_rank = 0;
     options.reader_size = 1;
   }
@@ -72,7 +85,7 @@ StepCursor::Delivery StepCursor::PollStep(double timeout) {
     if (rostrum_has_step_subscription_ended(subscription_.get()) == 0) {
       return {adios2::StepStatus::NotReady};
     }
-    if (!connection_.IsStreamClosed().has_value()) connection_.ThrowError("the stream was deleted");
+    if (!connection_.FindStream()) connection_.ThrowError("the stream was deleted");
     return {adios2::StepStatus::EndOfStream};
   }
   step_.reset(step);

@@ -130,14 +130,11 @@ std::string StreamConnection::RunOnRoot(const std::function<std::string()>& func
   return message.substr(1);
 }
 
-std::optional<bool> StreamConnection::IsStreamClosed() const {
+UniqueHandle<rostrum_stream_info> StreamConnection::FindStream() const {
   rostrum_stream_info* info = nullptr;
   const rostrum_status status = rostrum_get_stream(client(), stream_.c_str(), timeout_, &info);
-  if (status == ROSTRUM_NOT_FOUND) return std::nullopt;
-  CheckStatus(status);
-  const bool is_closed = info->is_closed != 0;
-  rostrum_free_stream_info(info);
-  return is_closed;
+  if (status != ROSTRUM_NOT_FOUND) CheckStatus(status);
+  return {info, rostrum_free_stream_info};
 }
 
 }  // namespace rostrum::adios2_engine

@@ -49,8 +49,8 @@ class StreamConnection {
   void CheckStatus(rostrum_status status) const;
   // Collective. Runs `function` on rank 0, and gives every rank its result or its exception.
   std::string RunOnRoot(const std::function<std::string()>& function) const;
-  // Returns no value if the stream does not exist.
-  std::optional<bool> IsStreamClosed() const;
+  // Returns null if the stream does not exist.
+  UniqueHandle<rostrum_stream_info> FindStream() const;
 
  private:
   const Parameters parameters_;

@@ -34,11 +34,7 @@ void OpenStream(const StreamConnection& connection) {
 
   rostrum_client* client = connection.client();
   const char* stream = connection.stream().c_str();
-  rostrum_stream_info* found = nullptr;
-  const rostrum_status status = rostrum_get_stream(client, stream, connection.timeout(), &found);
-  if (status != ROSTRUM_NOT_FOUND) connection.CheckStatus(status);
-  const UniqueHandle<rostrum_stream_info> info(found, rostrum_free_stream_info);
-
+  const UniqueHandle<rostrum_stream_info> info = connection.FindStream();
   rostrum_stream_options options = ROSTRUM_STREAM_OPTIONS_INIT;
   if (info) options = *info->options;
   options.until_consumed = group_names.data();

@@ -43,11 +43,11 @@ def wait_until_retired(workspace):
     ("write_options", "read_options"),
     [
         ({"seed": 1, "steps": 12}, {}),
-        ({"seed": 2, "AsyncWrite": "true"}, {}),
+        ({"seed": 2, "steps": 2, "large": 1, "AsyncWrite": "true"}, {}),
         ({"seed": 3, "order": "column"}, {}),
         ({"seed": 4, "order": "column"}, {"order": "column"}),
     ],
-    ids=["row-major", "asynchronous", "column-to-row", "column-major"],
+    ids=["row-major", "large-asynchronous", "column-to-row", "column-major"],
 )
 def test_concurrent_reader_sees_what_bp5_shows(workspace, write_options, read_options):
     reader = workspace.start_exchange(
@@ -137,6 +137,8 @@ def test_replaced_writer_is_fenced(workspace):
 
 def test_each_reader_group_receives_every_step(workspace):
     workspace.run_exchange("write", "data.bp", 2, ReaderGroups="plot, statistics")
+    unlisted_reader = workspace.start_exchange("read", "data.bp", 1, output="none")
+    assert "ReaderGroups does not list" in unlisted_reader.wait_for_failure()
     first_output = read_stream(workspace, "first", ReaderGroup="plot")
     assert_same_lines(read_stream(workspace, "second", ReaderGroup="statistics"), first_output)
     assert list_steps(workspace, "second") == [0, 1, 2, 3]

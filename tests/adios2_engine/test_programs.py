@@ -73,6 +73,20 @@ def test_rostrum_clients_read_the_global_arrays(workspace):
     np.testing.assert_array_equal(plane, np.array(line.split()[1:], "f4").reshape(13, 11))
 
 
+# The other environments have Fortran modules of a newer gfortran.
+@pytest.mark.environments("2.11-mpich")
+def test_fortran_writer(workspace):
+    prefix, program = workspace.installation.prefix, workspace.directory / "writer"
+    options = [f"-I{prefix}/include/adios2/fortran", f"-L{prefix}/lib", f"-Wl,-rpath,{prefix}/lib"]
+    source = PROGRAM_DIRECTORY / "fortran_writer.f90"
+    run_program("gfortran", source, *options, "-ladios2_fortran", "-o", program)
+    for engine in ["bp5", "rostrum"]:
+        workspace.start_program(program, engine, "data.bp").wait_for_success()
+        workspace.run_exchange("read", "data.bp", 2, engine=engine, output=engine)
+    assert "step 1" in workspace.read_outputs("bp5")
+    assert workspace.read_outputs("rostrum") == workspace.read_outputs("bp5")
+
+
 def test_native_step_is_refused(workspace):
     stream, client = workspace.directory.name, workspace.cluster.connect()
     client.create_stream(stream)

@@ -105,6 +105,7 @@ class Writer {
     PutGlobalArray<std::complex<double>>("complex", {6, 5});
     PutGlobalArray<char>("char", {12});
     if (step_ % 2 == 1) PutGlobalArray<uint32_t>("odd steps", {17, 3});
+    if (context_.options.count("large") != 0) PutLargeBlocks();
     PutIrregularArrays();
     PutValues();
     if (step_ % 2 == 0) context_.engine.PerformPuts();
@@ -112,6 +113,12 @@ class Writer {
   }
 
  private:
+  enum class Method : uint8_t { kDeferred, kSync, kSpan, kDeferredWithGhosts, kSyncWithGhosts };
+
+  Method ChooseMethod(bool may_have_ghosts) {
+    return static_cast<Method>(own_() % (may_have_ghosts ? 5 : 3));
+  }
+
   template <typename T>
   adios2::Variable<T> Define(const std::string& name, const Dims& shape, const Box& box = {}) {
     const adios2::Variable<T> variable = context_.io.InquireVariable<T>(name);
@@ -119,10 +126,10 @@ class Writer {
   }
 
   template <typename T>
-  void PutBlock(adios2::Variable<T> variable, const Box& box, bool may_have_ghosts) {
+  void PutBlock(adios2::Variable<T> variable, const Box& box, Method method) {
     variable.SetSelection(box);
-    const size_t method = CountElements(box.second) == 0 ? 0 : own_() % 5;
-    if (method == 4) {
+    if (CountElements(box.second) == 0) method = Method::kDeferred;
+    if (method == Method::kSpan) {
       auto span = context_.engine.Put(variable, true, T{7});
       // BP5 reports the size of an earlier step's span.
       if (context_.engine.Type() == "Rostrum" && span.size() != CountElements(box.second)) {
@@ -132,12 +139,12 @@ class Writer {
       std::copy(elements.begin(), elements.end(), span.data());
       return;
     }
-    const Box memory = method >= 2 && may_have_ghosts ? ChooseGhostCells(own_, box.second) : Box{};
+    const Box memory = method > Method::kSpan ? ChooseGhostCells(own_, box.second) : Box{};
     const auto elements = std::make_shared<std::vector<T>>(GenerateElements<T>(
         own_, CountElements(memory.second.empty() ? box.second : memory.second)));
     buffers_.push_back(elements);
     variable.SetMemorySelection(memory);
-    const bool is_deferred = method % 2 == 0;
+    const bool is_deferred = method == Method::kDeferred || method == Method::kDeferredWithGhosts;
     context_.engine.Put(variable, elements->data(),
                         is_deferred ? adios2::Mode::Deferred : adios2::Mode::Sync);
     variable.SetMemorySelection();
@@ -151,7 +158,18 @@ class Writer {
     for (const Box& box : Decompose(shared_, shape, 3 * context_.size)) {
       // BP5 applies a memory selection in the order of the language, not in that of the IO.
       const bool may_have_ghosts = context_.options.at("order") == "row";
-      if (shared_() % context_.size == context_.rank) PutBlock(variable, box, may_have_ghosts);
+      if (shared_() % context_.size == context_.rank)
+        PutBlock(variable, box, ChooseMethod(may_have_ghosts));
+    }
+  }
+
+  // An engine does not copy a deferred block of over 4 MiB at the Put.
+  void PutLargeBlocks() {
+    const Dims shape{2 * context_.size, 600, 900};
+    for (size_t index = 0; index < 2; ++index) {
+      const Box box{{2 * context_.rank + index, 0, 0}, {1, shape[1], shape[2]}};
+      PutBlock(Define<int64_t>("large", shape, box), box,
+               index == 0 ? Method::kDeferred : Method::kDeferredWithGhosts);
     }
   }
 
@@ -159,14 +177,14 @@ class Writer {
     const size_t rank = context_.rank;
     for (size_t index = 0; index < 1 + rank % 2; ++index) {
       const Dims count{1 + own_() % 5, 1 + own_() % 4};
-      PutBlock(Define<int32_t>("local", {}, {{}, count}), {{}, count}, false);
+      PutBlock(Define<int32_t>("local", {}, {{}, count}), {{}, count}, ChooseMethod(false));
     }
     const Box rows{{}, {1 + own_() % 5, 3}};
     if (context_.options.at("order") == "row") {
-      PutBlock(Define<double>("joined", {adios2::JoinedDim, 3}, rows), rows, false);
+      PutBlock(Define<double>("joined", {adios2::JoinedDim, 3}, rows), rows, ChooseMethod(false));
     }
     const Box sparse{{4 * rank + 1}, {2}};
-    PutBlock(Define<int16_t>("gaps", {4 * context_.size}, sparse), sparse, false);
+    PutBlock(Define<int16_t>("gaps", {4 * context_.size}, sparse), sparse, ChooseMethod(false));
     // BP5 has no rule for overlaps, so the blocks agree.
     const Box overlapping{{2 * rank}, {5}};
     std::vector<uint64_t> indexes(5);
@@ -246,15 +264,22 @@ class Reader {
     }
     const auto elements = std::make_shared<std::vector<T>>(CountElements(shape), T{42});
     results_.emplace_back([=] {
-      output_ << label << ":";
+      std::vector<T> inside;
       for (size_t index = 0; index < elements->size(); ++index) {
         bool is_inside = true;
         for (size_t axis = shape.size(), rest = index; axis-- > 0; rest /= shape[axis]) {
           is_inside &= rest % shape[axis] - box.first[axis] < box.second[axis];
         }
-        if (is_inside) output_ << " " << ToPrintable((*elements)[index]);
-        if (!is_inside && (*elements)[index] != T{42}) output_ << " changed ghost cell";
+        if (is_inside) inside.push_back((*elements)[index]);
+        if (!is_inside && (*elements)[index] != T{42}) output_ << "changed ghost cell\n";
       }
+      output_ << label << ":";
+      if (inside.size() > 10000) {
+        output_ << std::hash<std::string_view>()(
+            {reinterpret_cast<const char*>(inside.data()), inside.size() * sizeof(T)});
+        inside.clear();
+      }
+      for (const T& element : inside) output_ << " " << ToPrintable(element);
       output_ << "\n";
     });
     return elements->data();
