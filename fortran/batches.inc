@@ -19,7 +19,8 @@
     if (present(versions)) has_equal_sizes = has_equal_sizes .and. size(versions) == size(names)
     if (present(statuses)) has_equal_sizes = has_equal_sizes .and. size(statuses) == size(names)
     allocate (texts(len(names) + 1, size(names)), keys(size(names)), codes(size(names) + 1))
-    allocate (handles(size(objects)), source=c_null_ptr)
+    allocate (handles(size(objects)))
+    handles(:) = c_null_ptr
     if (has_equal_sizes) then
       do i = 1, size(names)
         texts(:len_trim(names(i)) + 1, i) = to_c_text(names(i))
