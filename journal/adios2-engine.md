@@ -52,4 +52,5 @@ reuses a span from an earlier step, with its old size, and `adios2_reorganize` p
 
 ## Time
 
-FIGURES
+benchmarks/adios2_field.py runs one program through the engine and through SST, alternately. A field of 1.94 GB from 24 writers reached 8 readers in 0.23 to 0.27 s
+through the engine, and in 0.74 to 0.81 s through SST.
