@@ -36,8 +36,10 @@ void AddSharedNodeOptions(CLI::App& command, NodeOptions& options) {
       .add_option("--data-dir", options.data_directory,
                   "Directory on a local disk (default: /var/tmp/rostrum-UID)")
       ->type_name("DIR");
-  command.add_option("--listen", options.listen, "Network for all traffic")
-      ->type_name("INTERFACE|CIDR|ADDRESS");
+  command
+      .add_option("--listen", options.listen,
+                  "Network for all traffic, or several adapters separated by commas")
+      ->type_name("INTERFACE|CIDR|ADDRESS,...");
   command.add_option("--port", options.port, "TCP port (default: a free port)");
   command.add_option("--threads", options.thread_count,
                      "Transfer threads per node (default: derived from the core count)");

@@ -51,4 +51,17 @@ Task<Status> AsyncSocket::SendAll(ByteView header, ByteView payload, TimePoint d
   co_return Status();
 }
 
+Task<Status> ForwardBytes(AsyncSocket& source, AsyncSocket& destination, Duration stall_timeout) {
+  constexpr size_t kBufferBytes = 16 * kKiB;
+  EpollLoop& loop = source.loop();
+  Bytes buffer(kBufferBytes);
+  while (true) {
+    const Result<size_t> size = co_await source.Receive(buffer, kNoDeadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(size);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await destination.SendAll(ByteView(buffer).first(*size),
+                                                            loop.MakeDeadline(stall_timeout)));
+    co_await Sleep(loop, Duration::zero());  // The loop's connections alternate.
+  }
+}
+
 }  // namespace rostrum

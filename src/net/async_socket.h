@@ -37,4 +37,7 @@ class AsyncSocket {
   std::optional<DescriptorWatch> watch_;
 };
 
+// Sends what `source` receives to `destination`, until one fails or a send takes `stall_timeout`.
+Task<Status> ForwardBytes(AsyncSocket& source, AsyncSocket& destination, Duration stall_timeout);
+
 }  // namespace rostrum

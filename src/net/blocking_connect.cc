@@ -13,6 +13,7 @@ namespace rostrum {
 namespace {
 
 constexpr Duration kBacklogRetryInterval = std::chrono::milliseconds(5);
+constexpr Duration kFirstAdapterTimeout = std::chrono::milliseconds(50);
 
 StallCheck MakeDeadlineCheck(TimePoint deadline, std::function<Status()> check_interruption = {}) {
   return [deadline, check_interruption = std::move(check_interruption)](Duration /*stall_time*/) {
@@ -80,13 +81,31 @@ Result<LocalConnection> ConnectLocal(const NodeContact& node, const SpaceToken& 
 Result<FileDescriptor> ConnectTcp(const NodeContact& node, Plane plane, const SpaceToken& token,
                                   TimePoint deadline,
                                   const std::function<Status()>& check_interruption) {
-  const StallCheck check_deadline = MakeDeadlineCheck(deadline, check_interruption);
-  Result<FileDescriptor> socket = StartTcpConnection(node.endpoint, /*source_address=*/"");
-  const Status status = socket.ok()
-                            ? Authenticate(*socket, node.GetId(), plane, token, check_deadline)
-                            : socket.status();
-  if (!status.ok()) return DescribeConnectFailure(status, node, FormatEndpoint(node.endpoint));
-  return socket;
+  const auto connect = [&](size_t adapter_index, TimePoint attempt_deadline) {
+    const Endpoint endpoint = node.endpoint.SelectAdapter(adapter_index);
+    Result<FileDescriptor> socket = StartTcpConnection(endpoint, /*source_address=*/"");
+    const Status status =
+        socket.ok() ? Authenticate(*socket, node.GetId(), plane, token,
+                                   MakeDeadlineCheck(attempt_deadline, check_interruption))
+                    : socket.status();
+    if (!status.ok()) socket = DescribeConnectFailure(status, node, FormatEndpoint(endpoint));
+    return socket;
+  };
+  const size_t adapter_count = node.endpoint.CountAdapters();
+  // A failed adapter and a slow node both leave an attempt unanswered, so the attempts get longer.
+  for (Duration timeout = kFirstAdapterTimeout;; timeout *= 2) {
+    Status error;
+    bool has_timed_out = false;
+    for (size_t index = 0; index < adapter_count; ++index) {
+      const TimePoint attempt_deadline =
+          adapter_count == 1 ? deadline : std::min(deadline, Clock::now() + timeout);
+      Result<FileDescriptor> socket = connect(index, attempt_deadline);
+      if (socket.code() != ErrorCode::kUnavailable || Clock::now() >= deadline) return socket;
+      has_timed_out |= Clock::now() >= attempt_deadline;
+      if (error.ok()) error = socket.status();
+    }
+    if (!has_timed_out) return error;
+  }
 }
 
 }  // namespace rostrum

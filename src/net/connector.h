@@ -4,6 +4,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/task.h"
 #include "net/epoll_loop.h"
@@ -12,38 +13,65 @@
 
 namespace rostrum {
 
+struct ConnectOptions {
+  // Connects that adapter of this node to that of the peer. Without it, any that answers is used.
+  std::optional<uint8_t> adapter_index;
+  // If not null, it is set once the peer's kernel has answered.
+  bool* has_host_answered = nullptr;
+};
+
 // Knows the addresses of the other nodes, and opens authenticated connections to them. Thread-safe.
 class Connector {
  public:
   struct Connection {
     FileDescriptor socket;
     NodeId node{};
+    size_t adapter_index = 0;
   };
 
-  // Connections leave from `source_address`. `connect_timeout` limits TCP's own handshake.
-  Connector(const SpaceToken& token, std::string source_address, Duration connect_timeout)
+  // Connections leave from `source_addresses`, one for each adapter. `connect_timeout` limits TCP's
+  // own handshake.
+  Connector(const SpaceToken& token, std::vector<std::string> source_addresses,
+            Duration connect_timeout)
       : token_(token),
-        source_address_(std::move(source_address)),
+        source_addresses_(std::move(source_addresses)),
         connect_timeout_(connect_timeout) {}
 
   // Returns true if `node` had another endpoint before.
   bool SetEndpoint(NodeId node, const Endpoint& endpoint);
+  // Returns how many adapters both this node and `node` have: at least 1.
+  size_t CountSharedAdapters(NodeId node) const;
 
   // Every failure is kUnavailable.
   Task<Result<FileDescriptor>> ConnectToNode(EpollLoop& loop, NodeId node, Plane plane,
-                                             TimePoint deadline) const;
+                                             TimePoint deadline, ConnectOptions options = {}) const;
   Task<Result<Connection>> ConnectToEndpoint(EpollLoop& loop, Endpoint endpoint, Plane plane,
-                                             std::optional<NodeId> expected_node,
                                              TimePoint deadline) const;
 
  private:
-  std::optional<Endpoint> FindEndpoint(NodeId node) const;
+  struct Peer {
+    Endpoint endpoint;
+    size_t first_adapter_index = 0;  // The one that last answered first.
+  };
+
+  struct Request {
+    Peer peer;
+    Plane plane{};
+    std::optional<NodeId> expected_node;
+    TimePoint deadline;
+    ConnectOptions options;
+  };
+
+  std::optional<Peer> FindPeer(NodeId node) const;
+  Task<Result<Connection>> Connect(EpollLoop& loop, const Request& request) const;
+  Task<Result<Connection>> ConnectOnAdapter(EpollLoop& loop, const Request& request,
+                                            size_t adapter_index) const;
 
   const SpaceToken token_;
-  const std::string source_address_;
+  const std::vector<std::string> source_addresses_;
   const Duration connect_timeout_;
   mutable std::mutex mutex_;
-  boost::unordered_flat_map<NodeId, Endpoint> endpoints_;
+  mutable boost::unordered_flat_map<NodeId, Peer> peers_;
 };
 
 }  // namespace rostrum

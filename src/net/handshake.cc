@@ -93,7 +93,7 @@ Result<HandshakeProof> VerifyServer(const SpaceToken& token, const ClientHello& 
 Status VerifyClient(const SpaceToken& token, const ClientHello& client, const ServerHello& server,
                     const HandshakeProof& proof) {
   ROSTRUM_RETURN_IF_ERROR(VerifyPeer(token, Role::kClient, client, server, proof));
-  if (client.plane > Plane::kBulk) {
+  if (client.plane > Plane::kRelay) {
     return MakeError(ErrorCode::kInvalidArgument, "unknown plane {}", ToInteger(client.plane));
   }
   return {};

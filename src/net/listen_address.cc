@@ -10,6 +10,8 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/split.hpp>
+#include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/ip/address.hpp>
 #include <boost/asio/ip/network_v4.hpp>
 #include <boost/asio/ip/network_v6.hpp>
@@ -146,6 +148,31 @@ Result<std::string> SelectListenAddress(const std::string& listen,
                    "--listen {:?} matches no interface, subnet or address of this host; the "
                    "choices are {}",
                    listen, fmt::join(descriptions, ", "));
+}
+
+Result<std::vector<std::string>> SelectListenAddresses(
+    const std::string& listen, const std::vector<InterfaceAddress>& choices) {
+  constexpr size_t kMaxAdapterCount = 16;
+  std::vector<std::string> elements;
+  boost::split(elements, listen, [](char character) { return character == ','; });
+  if (elements.size() > kMaxAdapterCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "--listen has {} elements, and the limit is {}",
+                     elements.size(), kMaxAdapterCount);
+  }
+  std::vector<std::string> addresses;
+  for (std::string& element : elements) {
+    boost::trim(element);
+    if (element.empty() && !listen.empty())
+      return MakeError(ErrorCode::kInvalidArgument, "--listen {:?} has an empty element", listen);
+    Result<std::string> address = SelectListenAddress(element, choices);
+    ROSTRUM_RETURN_IF_ERROR(address);
+    if (std::ranges::count(addresses, *address) > 0) {
+      return MakeError(ErrorCode::kInvalidArgument, "--listen {:?} selects the address {} twice",
+                       listen, *address);
+    }
+    addresses.push_back(std::move(*address));
+  }
+  return addresses;
 }
 
 }  // namespace rostrum

@@ -24,5 +24,8 @@ Result<std::vector<InterfaceAddress>> ListInterfaceAddresses();
 // or dummy, not link-local, and IPv4. An error lists `choices`.
 Result<std::string> SelectListenAddress(const std::string& listen,
                                         const std::vector<InterfaceAddress>& choices);
+// Selects an address for each element of the comma-separated `listen`.
+Result<std::vector<std::string>> SelectListenAddresses(
+    const std::string& listen, const std::vector<InterfaceAddress>& choices);
 
 }  // namespace rostrum

@@ -1,6 +1,7 @@
 #include "net/node_network.h"
 
 #include <array>
+#include <list>
 #include <optional>
 
 #include "base/errors.h"
@@ -18,10 +19,10 @@ constexpr std::array kThreadNames = {"control", "consensus", "data"};
 
 class SocketNetwork : public NodeNetwork {
  public:
-  SocketNetwork(const NetworkOptions& options, const std::string& address)
+  SocketNetwork(const NetworkOptions& options, const std::vector<std::string>& addresses)
       : options_(options),
-        endpoint_{address, options.port},
-        connector_(options.token, address, options.acknowledgement_timeout) {}
+        endpoint_{addresses.front(), options.port, {addresses.begin() + 1, addresses.end()}},
+        connector_(options.token, addresses, options.acknowledgement_timeout) {}
   ~SocketNetwork() override { SocketNetwork::Stop(); }
 
   Status Open();
@@ -37,6 +38,7 @@ class SocketNetwork : public NodeNetwork {
 
  private:
   EpollLoop& GetLoop(Plane plane) { return *loops_.at(ToInteger(plane)); }
+  Status ListenOnAdapters();
   void RouteTcpConnection(Plane plane, FileDescriptor socket);
   void StartSession(FileDescriptor socket, bool is_local);
 
@@ -48,10 +50,10 @@ class SocketNetwork : public NodeNetwork {
   std::array<std::shared_ptr<EpollLoop>, kThreadNames.size()> loops_;
   TcpRpc::PlaneArray rpcs_;
   std::unique_ptr<TcpRpc> probe_rpc_;
-  FileDescriptor tcp_listener_;
+  std::vector<FileDescriptor> tcp_listeners_;
   FileDescriptor unix_listener_;
   std::optional<PipeRetainer> pipe_retainer_;
-  std::optional<Acceptor> tcp_acceptor_;
+  std::list<Acceptor> tcp_acceptors_;
   std::optional<Acceptor> unix_acceptor_;
 };
 
@@ -67,9 +69,12 @@ Status SocketNetwork::Open() {
                                         rpcs_, options_.acknowledgement_timeout);
   pipe_retainer_.emplace(GetLoop(Plane::kData));
 
-  Result<FileDescriptor> tcp_listener = ListenOnTcp(endpoint_);
-  ROSTRUM_RETURN_IF_ERROR(tcp_listener);
-  tcp_listener_ = std::move(*tcp_listener);
+  // The port that the kernel chooses for the first address may be in use on another.
+  constexpr int kMaxPortAttemptCount = 32;
+  Status status = ListenOnAdapters();
+  for (int count = 1; !status.ok() && options_.port == 0 && count < kMaxPortAttemptCount; ++count)
+    status = ListenOnAdapters();
+  ROSTRUM_RETURN_IF_ERROR(status);
 
   socket_name_ = fmt::format("rostrum-{:016x}", GetLoop(Plane::kData).GenerateRandom());
   Result<FileDescriptor> unix_listener = ListenOnAbstractSocket(socket_name_);
@@ -78,13 +83,29 @@ Status SocketNetwork::Open() {
   return {};
 }
 
+Status SocketNetwork::ListenOnAdapters() {
+  tcp_listeners_.clear();
+  endpoint_.port = options_.port;
+  for (size_t index = 0; index < endpoint_.CountAdapters(); ++index) {
+    Endpoint endpoint = endpoint_.SelectAdapter(index);
+    Result<FileDescriptor> listener = ListenOnTcp(endpoint);
+    ROSTRUM_RETURN_IF_ERROR(listener);
+    tcp_listeners_.push_back(std::move(*listener));
+    endpoint_.port = endpoint.port;
+  }
+  return {};
+}
+
 Status SocketNetwork::Start(ConnectionHandlers handlers) {
   handlers_ = std::move(handlers);
   // On the control plane's loop, so that a busy data plane cannot delay a failure detector's link.
-  tcp_acceptor_.emplace(
-      GetLoop(Plane::kControl), std::move(tcp_listener_), Acceptor::Transport::kTcp,
-      options_.local_node, options_.token,
-      [this](Plane plane, FileDescriptor socket) { RouteTcpConnection(plane, std::move(socket)); });
+  for (FileDescriptor& listener : std::exchange(tcp_listeners_, {})) {
+    tcp_acceptors_.emplace_back(GetLoop(Plane::kControl), std::move(listener),
+                                Acceptor::Transport::kTcp, options_.local_node, options_.token,
+                                [this](Plane plane, FileDescriptor socket) {
+                                  RouteTcpConnection(plane, std::move(socket));
+                                });
+  }
   unix_acceptor_.emplace(
       GetLoop(Plane::kData), std::move(unix_listener_), Acceptor::Transport::kUnix,
       options_.local_node, options_.token, [this](Plane plane, FileDescriptor socket) {
@@ -106,7 +127,7 @@ void SocketNetwork::Stop() {
   for (const std::shared_ptr<EpollLoop>& loop : loops_) {
     if (loop) loop->Stop();
   }
-  tcp_acceptor_.reset();
+  tcp_acceptors_.clear();
   unix_acceptor_.reset();
   pipe_retainer_.reset();  // Its resources belong to services that are destroyed next.
 }
@@ -121,6 +142,10 @@ void SocketNetwork::RouteTcpConnection(Plane plane, FileDescriptor socket) {
   if (plane == Plane::kSession) {
     GetLoop(Plane::kData).Post([this, shared_socket] {
       StartSession(std::move(*shared_socket), /*is_local=*/false);
+    });
+  } else if (plane == Plane::kRelay) {
+    GetLoop(Plane::kData).Post([this, shared_socket] {
+      rpcs_.at(ToInteger(Plane::kData))->ServeRelay(std::move(*shared_socket));
     });
   } else {
     GetLoop(plane).Post([this, plane, shared_socket] {
@@ -141,9 +166,10 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Listen(const NetworkOptions& o
   RaiseDescriptorLimit();
   const Result<std::vector<InterfaceAddress>> choices = ListInterfaceAddresses();
   ROSTRUM_RETURN_IF_ERROR(choices);
-  const Result<std::string> address = SelectListenAddress(options.listen, *choices);
-  ROSTRUM_RETURN_IF_ERROR(address);
-  auto network = std::make_unique<SocketNetwork>(options, *address);
+  const Result<std::vector<std::string>> addresses =
+      SelectListenAddresses(options.listen, *choices);
+  ROSTRUM_RETURN_IF_ERROR(addresses);
+  auto network = std::make_unique<SocketNetwork>(options, *addresses);
   ROSTRUM_RETURN_IF_ERROR(network->Open());
   return std::unique_ptr<NodeNetwork>(std::move(network));
 }

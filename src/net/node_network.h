@@ -40,7 +40,8 @@ class SessionChannel {
 struct NetworkOptions {
   NodeId local_node{};
   SpaceToken token{};
-  // An interface, a CIDR subnet or an address. Empty selects the default route.
+  // An interface, a CIDR subnet or an address for each adapter, separated by commas. Empty selects
+  // the default route.
   std::string listen;
   uint16_t port = 0;  // 0 selects a free port.
   // An RPC connection is replaced when the peer's kernel acknowledges nothing for this long. That

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <utility>
+#include <vector>
 
 #include "base/event_loop.h"
 #include "base/ids.h"
@@ -58,6 +59,13 @@ class Rpc {
   virtual void SetEndpoint(NodeId node, const Endpoint& endpoint) = 0;
   // Returns the id of the node of this space that listens on `endpoint`.
   virtual Task<Result<NodeId>> IdentifyNode(Endpoint endpoint, TimePoint deadline) = 0;
+
+  using RelayLister = std::function<std::vector<NodeId>()>;
+  // Lets the messages of `types`, which belong to the data plane, pass through one of the nodes
+  // that `list_relays` returns while their destination's host does not answer. Each change of path
+  // counts as a reconnection. The simulator sends every message directly.
+  virtual void EnableDetours(const std::vector<MessageType>& /*types*/,
+                             const RelayLister& /*list_relays*/) {}
 
  protected:
   enum class CallId : uint64_t {};

@@ -1,10 +1,13 @@
 #include "net/tcp_rpc.h"
 
+#include <algorithm>
+#include <random>
 #include <vector>
 
 #include "base/errors.h"
 #include "net/acceptor.h"
 #include "net/descriptor_budget.h"
+#include "net/rpc_relay.h"
 
 namespace rostrum {
 namespace {
@@ -13,6 +16,13 @@ namespace {
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(30);
 // What a plane keeps when descriptors are short: enough for the overlay or a group's voters.
 constexpr size_t kMinIncomingConnectionCount = 8;
+// These divide the acknowledgement timeout. A host that has not answered a connection for the first
+// is tried through relays. The second is the timeout of a connection that another adapter can
+// replace.
+constexpr int kDetourDelayDivisor = 20;
+constexpr int kAdapterTimeoutDivisor = 4;
+// One relay may be behind the same cut.
+constexpr size_t kRacedRelayCount = 3;
 
 Status MakeQueueFullError() {
   return MakeError(ErrorCode::kUnavailable, "the send queue has reached its limit of {} bytes",
@@ -32,7 +42,9 @@ struct TcpRpc::Link : std::enable_shared_from_this<Link> {
   uint64_t waiting_bytes = 0;
   size_t pending_call_count = 0;
   bool was_used = true;  // Since the last idle check.
+  bool has_host_answered = false;
   TaskGroup connect_task;
+  TaskGroup detour_task;  // Connects a direct link's detour, or watches the relay of a detour.
 };
 
 TcpRpc::TcpRpc(EpollLoop& loop, NodeId local_node, Connector& connector,
@@ -49,7 +61,7 @@ void TcpRpc::SetEndpoint(NodeId node, const Endpoint& endpoint) {
   if (!connector_.SetEndpoint(node, endpoint)) return;
   for (const std::unique_ptr<TcpRpc>& rpc : local_planes_) {
     const auto close_links = [rpc = rpc.get(), node] {
-      for (const Plane plane : {Plane::kControl, Plane::kConsensus, Plane::kData}) {
+      for (const Plane plane : {Plane::kControl, Plane::kConsensus, Plane::kData, Plane::kRelay}) {
         rpc->CloseLink({node, plane}, {ErrorCode::kUnavailable, "the node's address has changed"});
       }
     };
@@ -62,12 +74,18 @@ void TcpRpc::SetEndpoint(NodeId node, const Endpoint& endpoint) {
 }
 
 Task<Result<NodeId>> TcpRpc::IdentifyNode(Endpoint endpoint, TimePoint deadline) {
-  auto connect = connector_.ConnectToEndpoint(epoll_loop_, std::move(endpoint), Plane::kControl,
-                                              std::nullopt, deadline);
+  auto connect =
+      connector_.ConnectToEndpoint(epoll_loop_, std::move(endpoint), Plane::kControl, deadline);
   const Result<Connector::Connection> connection = co_await connect;
   if (!connection.ok()) FreeDescriptorsForRetry();
   ROSTRUM_CO_RETURN_IF_ERROR(connection);
   co_return connection->node;
+}
+
+void TcpRpc::EnableDetours(const std::vector<MessageType>& types, const RelayLister& list_relays) {
+  detour_type_ids_.clear();
+  for (const MessageType& type : types) detour_type_ids_.push_back(type.id);
+  list_relays_ = list_relays;
 }
 
 void TcpRpc::SetQuarantined(bool is_quarantined) {
@@ -75,6 +93,13 @@ void TcpRpc::SetQuarantined(bool is_quarantined) {
   if (!is_quarantined) return;
   while (!links_.empty()) CloseLink(links_.begin()->first, MakeQuarantineError());
   for (const auto& connection : std::exchange(incoming_connections_, {})) connection->Close();
+  relay_tasks_.CancelAll();
+}
+
+void TcpRpc::ServeRelay(FileDescriptor socket) {
+  if (is_quarantined_ || !ChargeDescriptor(socket, DescriptorUse::kIncomingRpc).ok()) return;
+  relay_tasks_.Spawn(
+      RelayConnection(epoll_loop_, connector_, std::move(socket), acknowledgement_timeout_));
 }
 
 void TcpRpc::ServeConnection(FileDescriptor socket) {
@@ -204,13 +229,9 @@ void TcpRpc::FlushToPlane(TcpRpc& receiver) {
 
 Status TcpRpc::SendRemotely(LinkKey destination, OutgoingMessage message, PendingCall& call) {
   if (is_quarantined_) return MakeQuarantineError();
-  std::shared_ptr<Link>& link = links_[destination];
-  if (!link) {
-    link = std::make_shared<Link>();
-    link->connect_task.Spawn(ConnectLink(destination, *link));
-    if (idle_link_task_.GetTaskCount() == 0) idle_link_task_.Spawn(CloseIdleLinks());
-  }
-  link->was_used = true;
+  Link* link = &GetOrCreateLink(destination);
+  if (!link->connection && std::ranges::count(detour_type_ids_, message.type_id) > 0)
+    link = &ChooseDetourLink(destination.first, *link);
   if (link->connection) {
     if (link->connection->GetQueuedBytes() >= kMaxQueuedBytes) return MakeQueueFullError();
     link->connection->SendFrame(message.type_id, ToInteger(message.call), message.payload);
@@ -220,8 +241,68 @@ Status TcpRpc::SendRemotely(LinkKey destination, OutgoingMessage message, Pendin
     link->waiting_bytes += sizeof(message) + message.payload.size();
     link->waiting_messages.push_back(std::move(message));
   }
-  call.link = link.get();
+  call.link = link;
   return {};
+}
+
+TcpRpc::Link& TcpRpc::GetOrCreateLink(LinkKey key) {
+  std::shared_ptr<Link>& link = links_[key];
+  if (!link) {
+    link = std::make_shared<Link>();
+    link->connect_task.Spawn(ConnectLink(key, *link));
+    if (idle_link_task_.GetTaskCount() == 0) idle_link_task_.Spawn(CloseIdleLinks());
+  }
+  link->was_used = true;
+  return *link;
+}
+
+// The direct link keeps connecting, so the messages return to it once the path has healed.
+TcpRpc::Link& TcpRpc::ChooseDetourLink(NodeId node, Link& direct_link) {
+  if (const auto detour = links_.find({node, Plane::kRelay}); detour != links_.end()) {
+    detour->second->was_used = true;
+    return *detour->second;
+  }
+  if (direct_link.detour_task.GetTaskCount() == 0)
+    direct_link.detour_task.Spawn(ConnectDetour(node, direct_link));
+  return direct_link;
+}
+
+Task<> TcpRpc::ConnectDetour(NodeId node, Link& direct_link) {
+  co_await Sleep(loop(), acknowledgement_timeout_ / kDetourDelayDivisor);
+  // A process that is only slow or paused answers no sooner through a relay.
+  if (direct_link.has_host_answered || !list_relays_) co_return;
+  std::vector<NodeId> relays = list_relays_();
+  std::erase(relays, node);
+  if (relays.empty()) co_return;
+  std::ranges::shuffle(relays, std::minstd_rand(loop().GenerateRandom()));
+  relays.resize(std::min(relays.size(), kRacedRelayCount));
+  auto connect = ConnectThroughRelays(epoll_loop_, connector_, node, std::move(relays),
+                                      loop().MakeDeadline(acknowledgement_timeout_ / 4));
+  Result<RelayedConnection> connection = co_await connect;
+  if (!connection.ok()) co_return;
+
+  const LinkKey key(node, Plane::kRelay);
+  const auto detour = std::make_shared<Link>();
+  links_.emplace(key, detour);
+  for (OutgoingMessage& message : std::exchange(direct_link.waiting_messages, {})) {
+    const bool is_moved = std::ranges::count(detour_type_ids_, message.type_id) > 0;
+    if (const auto call = calls_.find(message.call); is_moved && call != calls_.end()) {
+      --direct_link.pending_call_count;
+      ++detour->pending_call_count;
+      call->second.link = detour.get();
+    }
+    (is_moved ? *detour : direct_link).waiting_messages.push_back(std::move(message));
+  }
+  StartLink(key, *detour, std::move(connection->socket));
+  detour->detour_task.Spawn(WatchRelay(node, connection->relay, *detour));
+}
+
+// The kernel of a paused relay still acknowledges every message.
+Task<> TcpRpc::WatchRelay(NodeId node, NodeId relay, Link& link) {
+  while (list_relays_ && std::ranges::count(list_relays_(), relay) > 0)
+    co_await Sleep(loop(), acknowledgement_timeout_ / kDetourDelayDivisor);
+  PostCloseLink({node, Plane::kRelay}, link,
+                {ErrorCode::kUnavailable, "the relay of the connection is not responsive"});
 }
 
 std::optional<TcpRpc::PendingCall> TcpRpc::TakeCall(CallId call) {
@@ -243,19 +324,30 @@ void TcpRpc::PostReply(CallId call, Result<Bytes> reply) {
 }
 
 Task<> TcpRpc::ConnectLink(LinkKey key, Link& link) {
+  const ConnectOptions options{.has_host_answered = &link.has_host_answered};
   Result<FileDescriptor> socket = co_await connector_.ConnectToNode(
-      epoll_loop_, key.first, key.second, loop().MakeDeadline(kHandshakeTimeout));
+      epoll_loop_, key.first, key.second, loop().MakeDeadline(kHandshakeTimeout), options);
   CheckForShortage();
   if (!socket.ok()) {
     FreeDescriptorsForRetry();
-    // Posted, because the link owns this task.
-    loop().Post([this, key, weak_link = link.weak_from_this(), reason = socket.status()] {
-      if (!weak_link.expired()) CloseLink(key, reason);
-    });
-    co_return;
+    co_return PostCloseLink(key, link, socket.status());
   }
-  SetAcknowledgementTimeout(*socket, acknowledgement_timeout_);
-  link.connection = std::make_shared<FrameConnection>(epoll_loop_, std::move(*socket));
+  link.detour_task.CancelAll();
+  StartLink(key, link, std::move(*socket));
+}
+
+// For the link's own tasks, which closing it destroys.
+void TcpRpc::PostCloseLink(LinkKey key, Link& link, Status reason) {
+  loop().Post([this, key, weak_link = link.weak_from_this(), reason = std::move(reason)] {
+    if (!weak_link.expired()) CloseLink(key, reason);
+  });
+}
+
+void TcpRpc::StartLink(LinkKey key, Link& link, FileDescriptor socket) {
+  const bool has_other_adapter = connector_.CountSharedAdapters(key.first) > 1;
+  SetAcknowledgementTimeout(
+      socket, acknowledgement_timeout_ / (has_other_adapter ? kAdapterTimeoutDivisor : 1));
+  link.connection = std::make_shared<FrameConnection>(epoll_loop_, std::move(socket));
   link.connection->StartClient(
       [this](const FrameHeader& header, ByteView payload) {
         FinishCall(CallId{header.call_id}, CopyBytes(payload));

@@ -27,13 +27,17 @@ class TcpRpc : public Rpc {
 
   void SetEndpoint(NodeId node, const Endpoint& endpoint) override;
   Task<Result<NodeId>> IdentifyNode(Endpoint endpoint, TimePoint deadline) override;
+  void EnableDetours(const std::vector<MessageType>& types,
+                     const RelayLister& list_relays) override;
 
   // Answers the requests that arrive on an authenticated connection.
   void ServeConnection(FileDescriptor socket);
+  void ServeRelay(FileDescriptor socket);
   // See NodeNetwork::SetQuarantined.
   void SetQuarantined(bool is_quarantined);
 
  private:
+  // A link through a relay has Plane::kRelay.
   using LinkKey = std::pair<NodeId, Plane>;
   struct Link;
 
@@ -68,6 +72,13 @@ class TcpRpc : public Rpc {
   void PostReply(CallId call, Result<Bytes> reply);
 
   Task<> ConnectLink(LinkKey key, Link& link);
+  void StartLink(LinkKey key, Link& link, FileDescriptor socket);
+  Link& GetOrCreateLink(LinkKey key);
+  // Returns the link for a message that may take a detour, while `direct_link` is not connected.
+  Link& ChooseDetourLink(NodeId node, Link& direct_link);
+  Task<> ConnectDetour(NodeId node, Link& direct_link);
+  Task<> WatchRelay(NodeId node, NodeId relay, Link& link);
+  void PostCloseLink(LinkKey key, Link& link, Status reason);
   void CloseLink(LinkKey key, const Status& reason);
   Task<> CloseIdleLinks();
   // Has every plane close its idle links soon, if the process is short of descriptors.
@@ -88,7 +99,10 @@ class TcpRpc : public Rpc {
   boost::unordered_flat_map<LinkKey, std::shared_ptr<Link>> links_;
   std::list<std::shared_ptr<FrameConnection>> incoming_connections_;
   Notifier shortage_detected_{loop()};
+  std::vector<uint32_t> detour_type_ids_;
+  RelayLister list_relays_;
   TaskGroup idle_link_task_;
+  TaskGroup relay_tasks_;
 };
 
 }  // namespace rostrum

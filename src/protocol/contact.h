@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 
@@ -13,8 +14,18 @@ namespace rostrum {
 struct Endpoint {
   std::string address;  // A numeric IP address.
   uint16_t port = 0;
+  std::vector<std::string> other_addresses;  // Of a node's further adapters, with the same port.
 
-  bool operator==(const Endpoint&) const = default;
+  size_t CountAdapters() const { return 1 + other_addresses.size(); }
+  // `index` wraps around.
+  Endpoint SelectAdapter(size_t index) const {
+    index %= CountAdapters();
+    return {index == 0 ? address : other_addresses[index - 1], port};
+  }
+  // The first address and the port identify a process.
+  bool operator==(const Endpoint& other) const {
+    return address == other.address && port == other.port;
+  }
 };
 
 struct NodeContact {

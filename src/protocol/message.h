@@ -17,6 +17,7 @@ enum class Plane : uint8_t {
   kData,       // Put and get coordination, and the store.
   kSession,    // A client's requests. The data plane's loop serves them.
   kBulk,       // Object chunks, on the transfer threads.
+  kRelay,      // A connection that a node forwards to the data plane of a third one.
 };
 
 struct MessageType {

@@ -18,7 +18,7 @@
 
 namespace rostrum {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, address, port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Endpoint, address, port, other_addresses)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeContact, name, host, rack, endpoint, socket_name, pid)
 
 namespace {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/task.h"
+#include "net/rpc.h"
 #include "protocol/slow_path.h"
 #include "transfer/chunk_transport.h"
 
@@ -51,7 +52,7 @@ struct TransferCounters {
 // implements it. Call it on the data plane's loop.
 class BulkTransfer {
  public:
-  using RelayLister = std::function<std::vector<NodeId>()>;
+  using RelayLister = Rpc::RelayLister;
 
   virtual ~BulkTransfer() = default;
 

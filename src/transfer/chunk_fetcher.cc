@@ -2,6 +2,8 @@
 
 #include "base/errors.h"
 #include "base/scope_exit.h"
+#include "protocol/put_progress_messages.h"
+#include "protocol/replica_messages.h"
 #include "store/copy_completion.h"
 #include "transfer/copy_fetch.h"
 
@@ -52,7 +54,13 @@ Task<Status> ChunkFetcher::Fetch(std::shared_ptr<Copy> copy, FetchOptions option
 }
 
 void ChunkFetcher::SetRelayLister(RelayLister list_relays) {
-  routes_->SetRelayLister(std::move(list_relays));
+  routes_->SetRelayLister(list_relays);
+  // Only a put's messages qualify, because its chunks take detours too. The timeouts of other calls
+  // are how a broadcast, a repair or a get learns to choose another node.
+  std::vector<MessageType> types;
+  if (routes_->CanUseDetours())
+    types = {StoreReplicaRequest::kType, ReplicaProgressNotice::kType, PutEndedNotice::kType};
+  services_->rpc.EnableDetours(types, list_relays);
 }
 
 bool ChunkFetcher::HasRecentForeground() const {

@@ -16,6 +16,8 @@ namespace rostrum {
 struct Route {
   NodeId source{};
   std::optional<NodeId> relay;  // Set for a detour.
+  // Set for a direct path between nodes that have several adapters. Otherwise any is used.
+  std::optional<uint8_t> adapter_index;
 
   auto operator<=>(const Route&) const = default;
 };
@@ -84,6 +86,8 @@ class ChunkTransport {
  public:
   virtual ~ChunkTransport() = default;
 
+  // Returns how many adapters both this node and `source` have: at least 1.
+  virtual size_t CountSharedAdapters(NodeId source) const = 0;
   virtual std::unique_ptr<ChunkConnection> OpenConnection(ReadTarget target) = 0;
 };
 

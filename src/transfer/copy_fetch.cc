@@ -109,14 +109,19 @@ void CopyFetch::RequestDuplicates() {
   const std::vector<FetchPath*>& paths = ListPaths();
   if (paths.size() < 2) return;
   for (const FetchPath* slow_path : paths) {
-    for (FetchPath* path : paths) {
-      // No route to a source is faster while that has nothing to send.
-      if (path == slow_path ||
-          (path->route().source == slow_path->route().source && slow_path->IsLimitedBySource())) {
-        continue;
+    // Another adapter of a source that may have failed is the last choice.
+    for (const bool is_last_choice : {false, true}) {
+      for (FetchPath* path : paths) {
+        const bool has_same_source = path->route().source == slow_path->route().source;
+        // No route to a source is faster while that has nothing to send.
+        if (path == slow_path || (has_same_source && slow_path->IsLimitedBySource()) ||
+            is_last_choice !=
+                (has_same_source && path->route().adapter_index && !path->HasAnswered())) {
+          continue;
+        }
+        std::optional<FetchPath::OutstandingChunk> chunk = slow_path->FindLastChunk();
+        while (chunk && path->RequestDuplicate(*chunk)) chunk = slow_path->FindLastChunk();
       }
-      std::optional<FetchPath::OutstandingChunk> chunk = slow_path->FindLastChunk();
-      while (chunk && path->RequestDuplicate(*chunk)) chunk = slow_path->FindLastChunk();
     }
   }
 }

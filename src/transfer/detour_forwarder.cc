@@ -10,21 +10,10 @@ namespace rostrum {
 namespace {
 
 constexpr size_t kChunkBufferBytes = 256 * kKiB;
-constexpr size_t kRequestBufferBytes = 4 * kKiB;
 // After this long without a byte, the detour has no buffer and does not count as load.
 constexpr Duration kForwarderIdleDelay = std::chrono::milliseconds(50);
 // Longer than the reader keeps an unused connection.
 constexpr Duration kMaxForwarderIdleTime = std::chrono::seconds(120);
-
-Task<Status> ForwardRequests(AsyncSocket& reader, AsyncSocket& source, Duration stall_timeout) {
-  Bytes buffer(kRequestBufferBytes);
-  while (true) {
-    const Result<size_t> size = co_await reader.Receive(buffer, kNoDeadline);
-    ROSTRUM_CO_RETURN_IF_ERROR(size);
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await source.SendAll(ByteView(buffer).first(*size),
-                                                       source.loop().MakeDeadline(stall_timeout)));
-  }
-}
 
 Task<Status> ForwardChunksUntilIdle(TransferResources& resources, AsyncSocket& source,
                                     AsyncSocket& reader, Duration stall_timeout) {
@@ -71,7 +60,7 @@ Task<> ForwardDetour(TransferResources& resources, const Connector& connector, E
   AsyncSocket source_socket(loop, std::move(*upstream));
   const Future<Status> outcome(loop);
   TaskGroup tasks;
-  tasks.Spawn(ResolveFuture(ForwardRequests(reader_socket, source_socket, stall_timeout), outcome));
+  tasks.Spawn(ResolveFuture(ForwardBytes(reader_socket, source_socket, stall_timeout), outcome));
   tasks.Spawn(ResolveFuture(ForwardChunks(resources, source_socket, reader_socket, stall_timeout),
                             outcome));
   co_await outcome.Wait();

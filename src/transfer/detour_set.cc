@@ -1,6 +1,8 @@
 #include "transfer/detour_set.h"
 
 #include <algorithm>
+#include <set>
+#include <tuple>
 
 namespace rostrum {
 namespace {
@@ -28,7 +30,7 @@ void DetourSet::AddRememberedDetours(const ReadTarget& direct_target) {
   for (const NodeId relay : services_.routes.GetHistory(direct_target.route.source).relays) {
     if (detours_.size() >= services_.tunables.max_detour_count) return;
     ReadTarget target = direct_target;
-    target.route.relay = relay;
+    target.route = {target.route.source, relay};
     detours_.emplace_back(*this, std::move(target)).stage = Stage::kProven;
     used_relays_.push_back(relay);
   }
@@ -45,7 +47,8 @@ void DetourSet::TryDetours(Duration remaining_time) {
   bool is_silent = detours_.empty() && !services_.routes.IsLinkFull();
   for (const FetchPath& path : direct_paths_) {
     if (!path.IsLimitedBySource()) targets.push_back(path.target());
-    is_silent &= !path.HasAnswered() && path.busy_time() >= services_.silence_timeout / 2;
+    is_silent &= !path.HasAnswered() &&
+                 (path.IsIdleAdapter() || path.busy_time() >= services_.silence_timeout / 2);
   }
   if (targets.empty()) return;
   std::swap(targets.front(), targets[services_.loop.GenerateRandom() % targets.size()]);
@@ -101,10 +104,18 @@ void DetourSet::AppendPaths(std::vector<FetchPath*>& paths) {
   for (Detour& detour : detours_) paths.push_back(&detour.path);
 }
 
+// Returns the path of the fastest adapter.
 const FetchPath* DetourSet::FindDirectPath(NodeId source) const {
-  const auto path = std::ranges::find_if(
-      direct_paths_, [source](const FetchPath& direct) { return direct.route().source == source; });
-  return path == direct_paths_.end() ? nullptr : &*path;
+  const auto get_rank = [](const FetchPath& path) {
+    return std::tuple(path.HasAnswered(), path.busy_time() > Duration::zero(),
+                      path.GetConnectionRate());
+  };
+  const FetchPath* best = nullptr;
+  for (const FetchPath& path : direct_paths_) {
+    if (path.route().source == source && (best == nullptr || get_rank(path) > get_rank(*best)))
+      best = &path;
+  }
+  return best;
 }
 
 double DetourSet::GetDirectRate(NodeId source) const {
@@ -150,7 +161,11 @@ Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial
   const std::shared_ptr<void> registration =
       trial.reason == TrialReason::kSilence ? nullptr : services_.routes.RegisterTrial();
   std::vector<NodeId> excluded_nodes = used_relays_;
-  for (const ReadTarget& target : targets) excluded_nodes.push_back(target.route.source);
+  std::set<NodeId> sources;  // Each has a target for each adapter.
+  std::erase_if(targets, [&](const ReadTarget& target) {
+    return !sources.insert(target.route.source).second;
+  });
+  excluded_nodes.insert(excluded_nodes.end(), sources.begin(), sources.end());
   auto search =
       services_.routes.ChooseRelays(trial, services_.tunables.max_detour_count - detours_.size(),
                                     std::move(excluded_nodes), services_.silence_timeout / 2);
@@ -159,7 +174,7 @@ Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial
   // Any of several silent sources may be the one that is alive.
   for (size_t i = 0; !relays.empty() && i < std::max(relays.size(), targets.size()); ++i) {
     ReadTarget target = targets[i % targets.size()];
-    target.route.relay = relays[i % relays.size()];
+    target.route = {target.route.source, relays[i % relays.size()]};
     used_relays_.push_back(relays[i % relays.size()]);
     Detour& detour = detours_.emplace_back(*this, std::move(target));
     detour.reason = trial.reason;

@@ -23,6 +23,8 @@ FetchPath::FetchPath(const FetchServices& services, ReadTarget target, ChunkQueu
       queue_(queue),
       listener_(listener),
       history_(services.routes.GetHistory(target_.route.source)),
+      adapter_count_(route().adapter_index ? services.transport.CountSharedAdapters(route().source)
+                                           : 1),
       start_time_(services.loop.GetTime()),
       update_time_(start_time_),
       total_rate_(services.tunables.observation_time),
@@ -31,6 +33,14 @@ FetchPath::FetchPath(const FetchServices& services, ReadTarget target, ChunkQueu
 FetchPath::~FetchPath() {
   UpdateProgress();
   CloseConnections();
+  if (const std::optional<uint8_t> adapter_index = route().adapter_index) {
+    if (!HasAnswered()) {
+      if (busy_time_ >= services_.tunables.observation_time / 2 || !error_.ok())
+        services_.routes.RecordSilentAdapter(route().source, *adapter_index);
+      return;  // Its rate says nothing about the other adapters.
+    }
+    history_.silent_adapters.erase(*adapter_index);
+  }
   if (IsForeground() && !route().relay && busy_time_ > Duration::zero() && !IsLimitedBySource()) {
     services_.routes.GetHistory(route().source).connection_bytes_per_second =
         connection_rate_.GetRate(update_time_);
@@ -134,7 +144,7 @@ void FetchPath::UpdateProgress() {
   if (busy_count == 0) {
     // The reads that wait for a silent holder would otherwise time out one after another.
     if (error_.ok() && !route().relay && !HasAnswered() &&
-        history_.last_failure_time > start_time_) {
+        history_.last_failure_times[route().adapter_index] > start_time_) {
       error_ = Status(ErrorCode::kUnavailable, "the peer has not answered earlier reads");
       CloseConnections();
     }
@@ -191,7 +201,7 @@ size_t FetchPath::ChooseConnectionCount() const {
   if (route().relay || target_.traffic_class == TrafficClass::kBackground) return 1;
   const uint64_t total_bytes = queue_.missing_bytes() + queue_.stored_bytes();
   return std::max<uint64_t>(
-      1, std::min({history_.connection_count, total_bytes / kMinBytesPerConnection,
+      1, std::min({history_.connection_count, total_bytes / adapter_count_ / kMinBytesPerConnection,
                    services_.tunables.max_connection_count}));
 }
 
@@ -207,7 +217,7 @@ size_t FetchPath::ChooseBatchSize() const {
       std::min(rate ? static_cast<uint64_t>(*rate * ToSeconds(batch_time)) : kFirstBatchBytes,
                tunables.max_batch_bytes);
   // The batches shrink towards the end, so that all connections finish together.
-  const size_t connection_count = ChooseConnectionCount();
+  const size_t connection_count = adapter_count_ * ChooseConnectionCount();
   // A batch that takes less time than this is not worth its wakeups.
   const size_t min_count =
       std::min(static_cast<uint64_t>(rate.value_or(0) * kMinBatchSeconds), kMaxChunkBytes) /
@@ -297,7 +307,7 @@ void FetchPath::FinishBatch(Connection& connection, Result<VerifiedChunk> result
   if (!result.ok()) {
     error_ = result.status();
     if (!route().relay && error_.code() == ErrorCode::kUnavailable && !HasAnswered())
-      history_.last_failure_time = update_time_;
+      history_.last_failure_times[route().adapter_index] = update_time_;
     CloseConnections();
     return listener_.HandleBatchEnd();
   }

@@ -83,6 +83,8 @@ class FetchPath {
   // Polls the connections. The functions below report the state as of that call.
   void UpdateProgress();
   bool IsBusy() const;
+  // True if the path has no batch, while those of other adapters may have.
+  bool IsIdleAdapter() const { return route().adapter_index && !IsBusy(); }
   uint64_t GetBacklogBytes() const;
   bool HasAnswered() const { return has_answered_; }
   // True if the source has lately had nothing to send, so the rate is not that of the path.
@@ -128,6 +130,7 @@ class FetchPath {
   ChunkQueue& queue_;
   Listener& listener_;
   SourceHistory& history_;
+  const size_t adapter_count_;  // The paths that divide the chunks of the source.
   const TimePoint start_time_;
   std::list<Connection> connections_;
   Status error_;

@@ -56,6 +56,29 @@ std::vector<SlowPath> RouteTable::ListSlowPaths() const {
   return paths;
 }
 
+std::vector<Route> RouteTable::ListDirectRoutes(NodeId source, size_t adapter_count,
+                                                uint64_t rotation) {
+  if (adapter_count == 1) return {{source}};
+  const auto& silent_adapters = GetHistory(source).silent_adapters;
+  std::vector<Route> routes;
+  std::vector<Route> silent_routes;
+  for (size_t offset = 0; offset < adapter_count; ++offset) {
+    const auto index = static_cast<uint8_t>((rotation % adapter_count + offset) % adapter_count);
+    const auto backoff = silent_adapters.find(index);
+    const bool is_silent =
+        backoff != silent_adapters.end() && !loop_.HasPassed(backoff->second.end_time);
+    (is_silent ? silent_routes : routes).push_back({.source = source, .adapter_index = index});
+  }
+  return routes.empty() ? silent_routes : routes;
+}
+
+void RouteTable::RecordSilentAdapter(NodeId source, uint8_t adapter_index) {
+  TrialBackoff& backoff = GetHistory(source).silent_adapters[adapter_index];
+  if (!loop_.HasPassed(backoff.end_time)) return;  // A concurrent transfer has reported it.
+  ExtendBackoff(backoff, kLongTransferFactor * tunables_.observation_time);
+  backoff.end_time = std::min(backoff.end_time, loop_.MakeDeadline(tunables_.route_lifetime / 2));
+}
+
 bool RouteTable::IsKnownSlowPath(NodeId source, double connection_bytes_per_second) {
   constexpr double kMaxRateFactor = 1.5;
   const SourceHistory& history = GetHistory(source);

@@ -23,7 +23,9 @@ struct SourceHistory {
   uint64_t connection_count = 2;  // The second covers the retransmission timeouts of the first.
   std::optional<double> connection_bytes_per_second;
   Duration min_round_trip_time{};
-  TimePoint last_failure_time;        // Of a direct connection that was silent or refused.
+  // When a direct connection was last silent or refused, by Route::adapter_index.
+  std::map<std::optional<uint8_t>, TimePoint> last_failure_times;
+  std::map<uint8_t, TrialBackoff> silent_adapters;
   std::vector<NodeId> relays;         // Those whose detours won.
   std::optional<SlowPath> slow_path;  // The evidence of the wins. It outlasts the relays.
   TimePoint last_win_time;
@@ -68,6 +70,11 @@ class RouteTable {
   // The reference stays valid. The history starts again after `route_lifetime` without a call.
   SourceHistory& GetHistory(NodeId source);
   std::vector<SlowPath> ListSlowPaths() const;
+
+  // Returns the direct routes from `source` over `adapter_count` adapters, except those that have
+  // lately been silent while others were not. `rotation` selects the first.
+  std::vector<Route> ListDirectRoutes(NodeId source, size_t adapter_count, uint64_t rotation);
+  void RecordSilentAdapter(NodeId source, uint8_t adapter_index);
 
   // True if this node receives at about its peak rate.
   bool IsLinkFull() const;

@@ -51,7 +51,8 @@ ReadTarget SourceSet::MakeTarget(size_t position) const {
 }
 
 void SourceSet::RemoveFailedPaths() {
-  direct_paths_.remove_if([this](const FetchPath& path) {
+  std::vector<NodeId> failed_sources;  // Their other adapters would get the same answer.
+  direct_paths_.remove_if([&](const FetchPath& path) {
     if (path.error().ok()) return false;
     error_ = path.error();
     const NodeId source = path.route().source;
@@ -61,19 +62,31 @@ void SourceSet::RemoveFailedPaths() {
       unreachable_targets_.push_back(path.target());
       retry_time_ = services_.loop.MakeDeadline(services_.silence_timeout / 4);
       failure_bytes_ = queue_.stored_bytes();
-    } else if (detours_) {
-      detours_->RemoveSource(source);
+    } else {
+      failed_sources.push_back(source);
     }
     return true;
   });
+  for (const NodeId source : failed_sources) {
+    direct_paths_.remove_if([&](const FetchPath& path) { return path.route().source == source; });
+    if (detours_) detours_->RemoveSource(source);
+  }
 }
 
 void SourceSet::AddNextSource() {
   const bool is_parallel = HasUnusedHolder() && queue_.missing_bytes() >= kMinParallelReadBytes;
   do {
-    const FetchPath& path =
-        direct_paths_.emplace_back(services_, MakeTarget(next_position_++), queue_, listener_);
-    if (detours_) detours_->AddRememberedDetours(path.target());
+    ReadTarget target = MakeTarget(next_position_++);
+    if (detours_) detours_->AddRememberedDetours(target);
+    const NodeId source = target.route.source;
+    // Fetches of a single chunk spread over the adapters too.
+    const uint64_t rotation = hash_value(target.source_offset.object) +
+                              (options_.IsPartial() ? options_.chunk_indexes.front() : 0);
+    for (const Route& route : services_.routes.ListDirectRoutes(
+             source, services_.transport.CountSharedAdapters(source), rotation)) {
+      target.route = route;
+      direct_paths_.emplace_back(services_, target, queue_, listener_);
+    }
   } while (is_parallel && HasUnusedHolder());
 }
 
@@ -85,8 +98,10 @@ bool SourceSet::HasUnusedHolder() const {
 
 void SourceSet::AddPathsIfLate(Duration remaining_time) {
   const Duration observation_time = services_.tunables.observation_time;
-  const bool is_measured = std::ranges::all_of(
-      direct_paths_, [&](const FetchPath& path) { return path.busy_time() >= observation_time; });
+  const bool is_measured = !std::ranges::all_of(direct_paths_, &FetchPath::IsIdleAdapter) &&
+                           std::ranges::all_of(direct_paths_, [&](const FetchPath& path) {
+                             return path.IsIdleAdapter() || path.busy_time() >= observation_time;
+                           });
   if (!is_measured || remaining_time < observation_time) return;
   if (HasUnusedHolder()) {
     AddNextSource();

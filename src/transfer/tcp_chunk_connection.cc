@@ -179,7 +179,8 @@ Task<Result<FileDescriptor>> TcpReadState::OpenSocket(EpollLoop& loop) const {
   TaskGroup task;
   task.Spawn(ResolveFuture(services_.connector.ConnectToNode(
                                loop, route_.relay.value_or(route_.source), Plane::kBulk,
-                               start_time + kStallTimeoutFactor * services_.silence_timeout),
+                               start_time + kStallTimeoutFactor * services_.silence_timeout,
+                               {.adapter_index = route_.adapter_index}),
                            socket));
   while (!socket.IsReady() && !loop.HasPassed(peer_->GetSilenceDeadline(start_time)))
     co_await socket.Wait(peer_->GetSilenceDeadline(start_time));

@@ -29,17 +29,20 @@ class ThreadedTcpTransfer : public TcpTransfer {
   }
 
  private:
+  size_t CountSharedAdapters(NodeId source) const override {
+    return connection_services_.connector.CountSharedAdapters(source);
+  }
+
   std::unique_ptr<ChunkConnection> OpenConnection(ReadTarget target) override {
     std::shared_ptr<PeerActivity> detour_peer;
-    std::shared_ptr<PeerActivity>& peer =
-        target.route.relay ? detour_peer : peers_[target.route.source];
+    std::shared_ptr<PeerActivity>& peer = target.route.relay ? detour_peer : peers_[target.route];
     if (!peer)
       peer = std::make_shared<PeerActivity>(connection_services_.silence_timeout,
                                             resources().last_crowded_time);
     return OpenTcpChunkConnection(connection_services_, std::move(target), peer);
   }
 
-  std::map<NodeId, std::shared_ptr<PeerActivity>> peers_;  // At most one entry per node of the map.
+  std::map<Route, std::shared_ptr<PeerActivity>> peers_;  // Only direct routes have an entry.
   ConnectionPool pool_;
   TransferThreads threads_;
   const TcpConnectionServices connection_services_;

@@ -59,9 +59,12 @@ class ShapedNetwork:
             node.command_prefix = ["nsenter", f"--net={host['namespace']}"]
             node.options["listen"] = host["address"]
 
+    def get_namespace_path(self, node):
+        return self._hosts[self._nodes.index(node)]["namespace"]
+
     def enter_host(self, node):
         """Return a context in which this thread, and what it starts, is on the host of `node`."""
-        return _enter_namespace(self._hosts[self._nodes.index(node)]["namespace"])
+        return _enter_namespace(self.get_namespace_path(node))
 
     def connect(self, node):
         """Return a client on the Unix socket of `node`. Use enter_host to cover reconnections."""

@@ -204,14 +204,21 @@ void SimulatedNetwork::PartitionNodes(const std::vector<NodeId>& first_side,
   }
 }
 
-TimePoint SimulatedNetwork::ReserveTransmission(NodeId source, NodeId destination, uint64_t size) {
+TimePoint SimulatedNetwork::ReserveTransmission(NodeId source, NodeId destination, uint64_t size,
+                                                uint8_t adapter_index) {
   const auto reserve = [&](RateLimit& limit) {
     limit.idle_time = std::max(limit.idle_time, loop_.GetTime()) +
                       Duration(size * std::nano::den / limit.bytes_per_second);
     return limit.idle_time;
   };
+  const auto reserve_link = [&](auto& links, NodeId node) {
+    RateLimit& limit = links[{node, adapter_index}];
+    if (const auto rate = link_rates_.find(node); rate != link_rates_.end())
+      limit.bytes_per_second = rate->second;
+    return reserve(limit);
+  };
   const auto path = paths_.find({source, destination});
-  return std::max({reserve(uplinks_[source]), reserve(downlinks_[destination]),
+  return std::max({reserve_link(uplinks_, source), reserve_link(downlinks_, destination),
                    path == paths_.end() ? TimePoint() : reserve(path->second)});
 }
 

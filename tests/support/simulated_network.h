@@ -72,18 +72,17 @@ class SimulatedNetwork {
     const auto entry = link_delays_.find({source, destination});
     return entry == link_delays_.end() ? Duration::zero() : entry->second;
   }
-  // Limits the chunks in each direction of the link of `node`, also after a restart. Concurrent
+  // Limits the chunks in each direction of each adapter of `node`, also after a restart. Concurrent
   // transfers share the rate equally.
-  void SetLinkRate(NodeId node, uint64_t bytes_per_second) {
-    uplinks_[node].bytes_per_second = downlinks_[node].bytes_per_second = bytes_per_second;
-  }
+  void SetLinkRate(NodeId node, uint64_t bytes_per_second) { link_rates_[node] = bytes_per_second; }
   // Limits the chunks that `source` sends to `destination`, in addition to both links.
   void SetPathRate(NodeId source, NodeId destination, uint64_t bytes_per_second) {
     paths_[{source, destination}].bytes_per_second = bytes_per_second;
   }
   void ClearPathRate(NodeId source, NodeId destination) { paths_.erase({source, destination}); }
   // Queues `size` bytes on both links and on the path, and returns when they have passed all three.
-  TimePoint ReserveTransmission(NodeId source, NodeId destination, uint64_t size);
+  TimePoint ReserveTransmission(NodeId source, NodeId destination, uint64_t size,
+                                uint8_t adapter_index = 0);
 
   // Blocks both directions between the two sides.
   void PartitionNodes(const std::vector<NodeId>& first_side,
@@ -141,8 +140,9 @@ class SimulatedNetwork {
   std::set<NodeId> isolated_nodes_;
   std::set<std::pair<NodeId, NodeId>> blocked_links_;
   std::map<std::pair<NodeId, NodeId>, Duration> link_delays_;
-  std::map<NodeId, RateLimit> uplinks_;
-  std::map<NodeId, RateLimit> downlinks_;
+  std::map<NodeId, uint64_t> link_rates_;
+  std::map<std::pair<NodeId, uint8_t>, RateLimit> uplinks_;  // By node and adapter.
+  std::map<std::pair<NodeId, uint8_t>, RateLimit> downlinks_;
   std::map<std::pair<NodeId, NodeId>, RateLimit> paths_;
   boost::unordered_flat_map<Channel, TimePoint> last_arrival_times_;
   uint64_t message_count_ = 0;

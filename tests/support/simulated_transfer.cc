@@ -188,8 +188,9 @@ Task<Status> SimulatedTransfer::Connection::Transmit(uint64_t size) {
     for (size_t i = 1; i < hops_.size(); ++i) {
       plane_.transfers.at(hops_[i - 1])->resources().sent_bytes += segment_size;
       plane_.transfers.at(hops_[i])->resources().received_bytes += segment_size;
-      arrival_time = std::max(
-          arrival_time, plane_.network.ReserveTransmission(hops_[i - 1], hops_[i], segment_size));
+      arrival_time = std::max(arrival_time, plane_.network.ReserveTransmission(
+                                                hops_[i - 1], hops_[i], segment_size,
+                                                target_.route.adapter_index.value_or(0)));
     }
     std::unique_ptr<LinkScheduler::Grant> relay_grant;
     if (target_.route.relay) {
@@ -247,6 +248,11 @@ Task<Result<SimulatedTransfer*>> SimulatedTransfer::Connection::WaitForSource() 
 
 bool SimulatedTransfer::Connection::IsRouteOpen() const {
   const SimulatedNetwork& network = plane_.network;
+  if (const std::optional<uint8_t> index = target_.route.adapter_index) {
+    for (const NodeId node : hops_) {
+      if (plane_.failed_adapters.contains({node, *index})) return false;
+    }
+  }
   return std::ranges::adjacent_find(hops_, [&](NodeId sender, NodeId receiver) {
            return network.IsPaused(sender) || network.IsLinkBlocked(sender, receiver) ||
                   network.IsLinkBlocked(receiver, sender);

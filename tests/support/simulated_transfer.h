@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "support/simulated_network.h"
 #include "transfer/chunk_fetcher.h"
@@ -24,6 +25,9 @@ struct SimulatedBulkPlane {
   std::optional<uint64_t> queue_bytes;
   // A queue on the way back, which lengthens a window's round trip and not the measured minimum.
   Duration acknowledgement_delay{};
+  size_t adapter_count = 1;  // Of each node.
+  // These silently drop the chunks of direct paths. Messages and detours use another adapter.
+  std::set<std::pair<NodeId, uint8_t>> failed_adapters;
   TransferTunables tunables;  // For the nodes that start later.
   std::map<NodeId, SimulatedTransfer*> transfers;
 };
@@ -47,6 +51,7 @@ class SimulatedTransfer : public ChunkFetcher {
  private:
   class Connection;
 
+  size_t CountSharedAdapters(NodeId /*source*/) const override { return plane_.adapter_count; }
   std::unique_ptr<ChunkConnection> OpenConnection(ReadTarget target) override;
 
   SimulatedBulkPlane& plane_;

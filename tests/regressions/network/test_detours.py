@@ -30,3 +30,25 @@ def test_read_from_holders_behind_a_bad_path_takes_a_detour(
     assert sum(node["relayed_bytes"] for node in status["nodes"]) > len(payloads) * OBJECT_BYTES / 2
     expected_text = 'the path from node "n0" to node "n7" is slow or cut'
     assert any(expected_text in problem for problem in status["problems"]), status["problems"]
+
+
+def test_put_reaches_its_consumer_across_a_cut_path(create_cluster, shape_network):
+    cluster = create_cluster(8, rack_count=8, ram="64MB")
+    network = shape_network(cluster)
+    producer_node, consumer_node = cluster.start().nodes[-2:]
+    network.limit_paths(
+        ([producer_node], [consumer_node], 0), ([consumer_node], [producer_node], 0)
+    )
+    producer = network.connect(producer_node)
+    producer.create_stream("snapshot", until_consumed=["analysis"])
+    subscription = network.connect(consumer_node).subscribe("snapshot/*", group="analysis")
+
+    def is_replica_on_consumer_node():
+        payload = os.urandom(OBJECT_BYTES)
+        holders = cluster.get_holders(producer.put("snapshot/0", payload))
+        event = subscription.poll(timeout=60)
+        assert event.object.data == payload
+        event.ack()
+        return consumer_node in holders
+
+    cluster.wait_until(is_replica_on_consumer_node)

@@ -12,6 +12,21 @@ Result<std::string> SelectAddress(const std::string& listen) {
                                       {"eth0", "192.168.0.9", /*has_default_route=*/true}});
 }
 
+TEST(ListenAddressTest, SelectsAnAddressForEachElementOfAList) {
+  const auto select_addresses = [](const std::string& listen) {
+    return SelectListenAddresses(listen, {{"hsn0", "10.0.0.1"}, {"hsn1", "10.1.0.1"}});
+  };
+  EXPECT_THAT(*select_addresses("hsn1, 10.0.0.0/16"), testing::ElementsAre("10.1.0.1", "10.0.0.1"));
+  EXPECT_THAT(*select_addresses(""), testing::ElementsAre("10.0.0.1"));
+  for (const auto& [listen, expected_text] : std::vector<std::pair<std::string, std::string>>{
+           {"hsn0,hsn2", R"("hsn2" matches no interface)"},
+           {"hsn0,", "has an empty element"},
+           {"hsn0,10.0.0.1", "selects the address 10.0.0.1 twice"},
+           {std::string(16, ','), "has 17 elements, and the limit is 16"}}) {
+    EXPECT_THAT(select_addresses(listen).status().message(), testing::HasSubstr(expected_text));
+  }
+}
+
 TEST(ListenAddressTest, SelectsByDefaultRouteInterfaceSubnetOrAddress) {
   EXPECT_EQ(*SelectAddress(""), "192.168.0.9");
   EXPECT_EQ(*SelectAddress("ib0"), "10.1.2.3");

@@ -249,6 +249,55 @@ TEST_P(ChunkFetcherTest, ASlowPathGetsADetourWhileOtherTransfersFillTheLink) {
   WaitForSuccess(long_fetch);
 }
 
+TEST_P(ChunkFetcherTest, FourAdaptersCarryOneObjectTogether) {
+  plane_.adapter_count = 4;
+  for (int burst = 0; burst < 3; ++burst) EXPECT_LT(RunBurst({{1, kReader}}), 0.2 / 3.5) << burst;
+  const FetchOptions options{.traffic_class = TrafficClass::kBackground, .holders = {NodeId{1}}};
+  EXPECT_LT(WaitForSuccess(StartFetch(kReader, StoreObject({1}, 10 * kFetchedBytes), options)),
+            2 / 3.5);
+  EXPECT_LE(SumCounter(&TransferCounters::sent_bytes), 13 * kFetchedBytes * 101 / 100);
+}
+
+TEST_P(ChunkFetcherTest, AFailedAdapterIsAvoidedUntilItRecovers) {
+  plane_.adapter_count = 4;
+  const Future<Outcome> outcome =
+      StartFetch(kReader, StoreObject({1}, 10 * kFetchedBytes), {.sources = {NodeId{1}}});
+  loop_.RunFor(100ms);
+  plane_.failed_adapters.emplace(NodeId{1}, GetParam());
+  // Three adapters need 0.63 s in all.
+  EXPECT_LT(WaitForSuccess(outcome), 0.8);
+  int delayed_count = 0;
+  for (int burst = 0; burst < 30; ++burst) {
+    const double seconds = RunBurst({{1, kReader}});
+    EXPECT_LT(seconds, 0.2) << burst;
+    delayed_count += seconds > 0.08 ? 1 : 0;
+  }
+  EXPECT_LE(delayed_count, 5);
+  plane_.failed_adapters.clear();
+  loop_.RunFor(15s);
+  EXPECT_LT(RunBurst({{1, kReader}}), 0.2 / 3.5);
+}
+
+TEST_P(ChunkFetcherTest, ASingleChunkArrivesOverTheLastWorkingAdapter) {
+  plane_.adapter_count = 4;
+  for (uint8_t index = 0; index < 3; ++index) plane_.failed_adapters.emplace(NodeId{1}, index);
+  for (const TrafficClass traffic_class : {TrafficClass::kForeground, TrafficClass::kBackground}) {
+    const FetchOptions options{.traffic_class = traffic_class, .holders = {NodeId{1}}};
+    for (int count = 0; count < 8; ++count)
+      EXPECT_LT(WaitForSuccess(StartFetch(kReader, StoreObject({1}, kMinChunkBytes), options)), 1);
+    loop_.RunFor(60s);
+  }
+}
+
+TEST_P(ChunkFetcherTest, ASourceWhoseAdaptersAreAllCutGetsTheNextHolderOrADetour) {
+  plane_.adapter_count = 4;
+  const ObjectDescriptor object = StoreObject({1, 2}, kMinChunkBytes);
+  network_.PartitionNodes({NodeId{1}}, {NodeId{kReader}});
+  EXPECT_LT(WaitForSuccess(StartFetch(kReader, object, {.holders = {NodeId{1}, NodeId{2}}})), 0.25);
+  // The silence lasts 0.2 s, the trial another chunk, and the object 0.2 s on a relay's adapter.
+  EXPECT_LT(RunBurst({{1, kReader}}), 0.7);
+}
+
 TEST_P(ChunkFetcherTest, ASourceThatWaitsForItsProducerGetsNoDetour) {
   const ObjectDescriptor object = StoreObject({2});
   nodes_[2].transfer.SetLinkRate(kFullRate / 20);
