@@ -40,7 +40,7 @@ std::optional<Connector::Peer> Connector::FindPeer(NodeId node) const {
 
 Task<Result<FileDescriptor>> Connector::ConnectToNode(EpollLoop& loop, NodeId node, Plane plane,
                                                       TimePoint deadline,
-                                                      ConnectOptions options) const {
+                                                      NodeConnectOptions options) const {
   const std::optional<Peer> peer = FindPeer(node);
   if (!peer) {
     co_return MakeError(ErrorCode::kUnavailable, "node {:#x} has no known address",

@@ -13,7 +13,7 @@
 
 namespace rostrum {
 
-struct ConnectOptions {
+struct NodeConnectOptions {
   // Connects that adapter of this node to that of the peer. Without it, any that answers is used.
   std::optional<uint8_t> adapter_index;
   // If not null, it is set once the peer's kernel has answered.
@@ -44,7 +44,8 @@ class Connector {
 
   // Every failure is kUnavailable.
   Task<Result<FileDescriptor>> ConnectToNode(EpollLoop& loop, NodeId node, Plane plane,
-                                             TimePoint deadline, ConnectOptions options = {}) const;
+                                             TimePoint deadline,
+                                             NodeConnectOptions options = {}) const;
   Task<Result<Connection>> ConnectToEndpoint(EpollLoop& loop, Endpoint endpoint, Plane plane,
                                              TimePoint deadline) const;
 
@@ -59,7 +60,7 @@ class Connector {
     Plane plane{};
     std::optional<NodeId> expected_node;
     TimePoint deadline;
-    ConnectOptions options;
+    NodeConnectOptions options;
   };
 
   std::optional<Peer> FindPeer(NodeId node) const;

@@ -324,7 +324,7 @@ void TcpRpc::PostReply(CallId call, Result<Bytes> reply) {
 }
 
 Task<> TcpRpc::ConnectLink(LinkKey key, Link& link) {
-  const ConnectOptions options{.has_host_answered = &link.has_host_answered};
+  const NodeConnectOptions options{.has_host_answered = &link.has_host_answered};
   Result<FileDescriptor> socket = co_await connector_.ConnectToNode(
       epoll_loop_, key.first, key.second, loop().MakeDeadline(kHandshakeTimeout), options);
   CheckForShortage();

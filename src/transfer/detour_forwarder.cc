@@ -53,8 +53,9 @@ Task<Status> ForwardChunks(TransferResources& resources, AsyncSocket& source, As
 Task<> ForwardDetour(TransferResources& resources, const Connector& connector, EpollLoop& loop,
                      FileDescriptor reader, NodeId source, Duration silence_timeout) {
   const Duration stall_timeout = kStallTimeoutFactor * silence_timeout;
-  Result<FileDescriptor> upstream = co_await connector.ConnectToNode(
-      loop, source, Plane::kBulk, loop.MakeDeadline(silence_timeout));
+  auto connect =
+      connector.ConnectToNode(loop, source, Plane::kBulk, loop.MakeDeadline(silence_timeout));
+  Result<FileDescriptor> upstream = co_await connect;
   if (!upstream.ok()) co_return;
   AsyncSocket reader_socket(loop, std::move(reader));
   AsyncSocket source_socket(loop, std::move(*upstream));
