@@ -8,11 +8,11 @@ import pytest
 from network_faults import set_link_rate
 
 
-# Whether the hedges start in time depends on a race.
+# It depends on the packets that the slow link drops.
 @pytest.mark.xfail(
     raises=AssertionError,
     strict=False,
-    reason="a burst that begins at once queues at a slow member",
+    reason="names leave a member late while its link is overloaded",
 )
 def test_group_drains(create_cluster, shape_network):
     cluster = create_cluster(4, shards=1, ram="400MB")
