@@ -41,8 +41,13 @@ class LocalSpace:
         """Return the duration of `rostrum up` in seconds."""
         return self.time_command("up", *self._up_options)
 
-    def wait_for_status(self, condition: Callable[[Status], bool], *options: str) -> Status:
-        deadline = time.monotonic() + STATUS_TIMEOUT_SECONDS
+    def wait_for_status(
+        self,
+        condition: Callable[[Status], bool],
+        *options: str,
+        timeout: float = STATUS_TIMEOUT_SECONDS,
+    ) -> Status:
+        deadline = time.monotonic() + timeout
         while not condition(status := json.loads(self.run_command("status", "--json", *options))):
             if time.monotonic() > deadline:
                 raise TimeoutError(status["problems"][-10:])

@@ -29,8 +29,9 @@ Repair raises a full node far above the limit, so a fixed threshold for outputs 
 
 - **By the size of the stream.** It fails for 64 equal streams, which are all small.
 - **By a flag on each copy.** Consumed inputs then never pay for accumulating outputs, and a restart loses the flags.
-- **By what repair has added** (chosen): one counter for each resource, which small streams and lagging names ignore. A restart counts
-  like a repair, so it renews the reserve. A space that is resumed again and again while it is full can therefore creep above its limit.
+- **By what repair has added**: one counter for each resource, which small streams and lagging names ignore. A restart counted
+  like a repair, so it [renewed the reserve](#restarts-renewed-the-reserve).
+- **By what puts have taken** (chosen): the complement of that counter, which a restart can keep.
 
 The dynamic thresholds below the limit stay. Their sum over peers now also applies to lagging names, whose 64 streams otherwise take everything.
 
@@ -79,13 +80,29 @@ Three racks of two equal nodes lost half of their limit with one node.
 | **Take the unit from the members, and *m* from the live nodes** | Chosen. A failure only moves *s* along its curve, whose minimum is 0.59 for *f* = 1. Equal survivors keep the capacity for the next repair. Unequal ones regain it when the absent node returns or is removed. |
 
 Two large nodes and a small one hold no more than the small one can, and that is inherent: it needs a replica of every version after either large one fails.
-A drain can create such a space. `SystemSimulationTest` counts a drain as a tolerated failure, so [a rare seed still fails there](bugs/drain-of-the-only-large-node.md) with a refused put (654, before and after this change).
+A drain could create such a space, and [is now refused](bugs/drain-of-the-only-large-node.md).
 
-## Restarts still renew the reserve
+## Restarts renewed the reserve
 
-A restarted node cannot tell whether puts, repair or an earlier release filled it. These options were considered, and none was built.
+A restarted node could not tell whether puts, repair or an earlier release had filled it, so each resume of a full space admitted up to a ninth more.
 
-- **Stop puts at the repairable limit if the node started below it.** A node that repair or an earlier release left just below that limit then has no reserve, and never drains.
-  Any rule without stored state has this gap or the creep, because each state that must drain admits a put, and the result must drain too.
-- **Do so only for lagging names of large streams.** That covers a name per task, but not a stream per job, and can block a slow rank in the same gap.
-- **Store each resource's excess and limit at a clean shutdown.** This is the likely fix. It needs a new stored record, and a crash would still renew the reserve.
+| Option | Verdict |
+| --- | --- |
+| Stop puts at the repairable limit if the node started below it | A node that repair or an earlier release left just below that limit has no reserve, and never drains. Any rule without stored state has this gap or the creep, because each state that must drain admits a put, and the result must drain too. |
+| Bound the sum of the small streams instead | A stream per job still creeps, as the harmonic series, and a name per task is not covered. |
+| A flag on each version that took the reserve | It survives repair, but consumed inputs never pay for accumulating outputs. |
+| Store what repair has added, at a clean shutdown | A killed node loses its replicas in RAM, and their repair counts as added. So do the surplus replicas of a rolling restart. |
+| **Store the level that puts have reached** | Chosen. Only a put raises it and only a retirement lowers it, so it does not matter how replicas leave or return. The shard's drop says whether the version has retired. |
+
+The level is relative to the highest limit that it has seen, so a lower limit leaves the same remainder, and a flapping one renews nothing. It is stored only
+above three quarters of the limit, so other spaces write nothing. `ReserveTest` covers resumes, kills and rolling restarts.
+
+The dynamic thresholds stay. A fixed pool of an eighth, which each stream may half fill, needs the same stored level, and two more rules for runs and for objects that are large for their node.
+
+What remains: if nodes in *f* + 1 domains join or return empty while the others are above their limits, puts compete with rebalancing for them. The space is then as full as after
+the removal of those nodes, and `status` shows it. Only a space-wide count would prevent that, which every put near the limit would have to fetch from all shards.
+
+## Shared filesystems
+
+Each node counted the whole free space, so three nodes on one filesystem took three times their share. The map now has each node's filesystem, and a node counts its own
+files and its part of the free space. Those sum to the filesystem at any time, without a message.

@@ -1,6 +1,6 @@
 # A drain of a domain's only large node stops the puts
 
-This is open. Five of about 5,000 seeds of `SystemSimulationTest` failed at commit c3ffcdd, because a put of 10 bytes got backpressure within the tolerance.
+Five of about 5,000 seeds of `SystemSimulationTest` failed at commit c3ffcdd, because a put of 10 bytes got backpressure within the tolerance.
 
 **Cause.** Each seed drains the only large node of a rack, and leaves 2*f* + 1 racks, one of which has only a node of 256 KiB. A drained node is no
 longer a member. After a further failure the small rack needs a replica of every version, so the [capacity rule](../capacity-rule.md#unequal-survivors) counts no
@@ -22,13 +22,15 @@ The likely cause is fragmentation: in another seed, one replica of 32 bytes made
 
 Later commits remap the seeds. When this was recorded, 291, 654 and 6746 failed. Seed 291 is like 2459, with both versions durable.
 
-**What is wrong.** The limit is inherent, but `drain` checks only the number of remaining domains, and does not say that the space will be full.
+**What was wrong.** The limit is inherent, but `drain` checked only the number of remaining domains.
 
-| Option (by reasoning; none was built) | Verdict |
+| Option | Verdict |
 | --- | --- |
 | Keep counting a drained node | It never returns, so puts would take more than can be repaired. |
-| Refuse a drain that leaves less usable capacity than the live bytes | The likely fix. The controller needs the usage, and an operator needs an override to evacuate a failing host. It would not cover the last two seeds. |
-| Exempt such drains from the simulator's check | It could hide other refusals. The check is unchanged, so these seeds still fail. |
+| Refuse a drain that leaves less usable capacity than the live bytes | The controller needs the usage. It would not cover the last two seeds, nor puts after the drain. |
+| Exempt such drains from the simulator's check | It could hide other refusals. |
+| **Refuse a drain that leaves under a quarter of the usable capacity** | Chosen. The map suffices, so the controller also orders concurrent drains. Three racks of two equal nodes lose half with one node, which stays allowed. `--allow-capacity-loss` evacuates a failing host. |
 
-**Test.** `RegressionTest.DrainOfTheOnlyLargeNodeOfARackLeavesCapacityForAPut`, an expected failure. It also checks that every version
-stays readable, and that puts continue once the node is started again.
+`node-remove` is not refused: the node is gone already, and a loss is final only after its removal.
+
+**Test.** `RegressionTest.DrainOfTheOnlyLargeNodeOfARackLeavesCapacityForAPut`.

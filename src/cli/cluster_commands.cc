@@ -61,25 +61,31 @@ template <typename Request>
 void AddRemovalCommand(CLI::App& app, const std::string& name, const std::string& description) {
   struct Arguments {
     ConnectionArguments connection{.call = {std::chrono::hours(1)}};
-    std::string node_name;
+    Request request;
   };
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command = *app.add_subcommand(name, description);
-  command.add_option("NODE", arguments->node_name, "Node name")->required();
+  command.add_option("NODE", arguments->request.node_name, "Node name")->required();
+  if constexpr (std::is_same_v<Request, session::DrainRequest>) {
+    command.add_flag("--allow-capacity-loss", arguments->request.allows_capacity_loss,
+                     "Drain the node even if under a quarter of the usable capacity remains");
+  }
   AddConnectionOptions(command, arguments->connection);
   SetAction(command, [arguments]() -> Status {
-    ROSTRUM_RETURN_IF_ERROR(ValidateLabel("node name", arguments->node_name));
+    Request& request = arguments->request;
+    ROSTRUM_RETURN_IF_ERROR(ValidateLabel("node name", request.node_name));
     const TimePoint deadline = AddTimeout(Clock::now(), arguments->connection.call.timeout);
     const Result<SpaceDirectory> space = OpenSpace(arguments->connection.connect.space);
     ROSTRUM_RETURN_IF_ERROR(space);
-    const auto read_record = [&] { return ReadProcessRecord(space->path(), arguments->node_name); };
+    const auto read_record = [&] { return ReadProcessRecord(space->path(), request.node_name); };
     const Result<ProcessRecord> previous = read_record();
     // The node that serves the request may itself be drained meanwhile.
     for (ConnectOptions options = arguments->connection.connect;; options.node = {}) {
-      const Duration timeout = GetRemainingTime(Clock::now(), deadline);
-      const auto admin = AdminClient::Connect(options, {std::min(timeout, kDefaultTimeout)});
+      request.timeout = GetRemainingTime(Clock::now(), deadline);
+      const auto admin =
+          AdminClient::Connect(options, {std::min(request.timeout, kDefaultTimeout)});
       ROSTRUM_RETURN_IF_ERROR(admin);
-      const Status status = (*admin)->Call(Request{arguments->node_name, timeout}).status();
+      const Status status = (*admin)->Call(request).status();
       if (status.ok()) break;
       if ((*admin)->IsConnected()) return status;
     }
@@ -90,7 +96,7 @@ void AddRemovalCommand(CLI::App& app, const std::string& name, const std::string
              (record->pid != previous->pid || record->start_stamp != previous->start_stamp);
     };
     if (is_restarted()) return {};
-    ROSTRUM_RETURN_IF_ERROR(space->MarkNodeRemoved(arguments->node_name));
+    ROSTRUM_RETURN_IF_ERROR(space->MarkNodeRemoved(request.node_name));
     if constexpr (std::is_same_v<Request, session::DrainRequest>) {
       // An `up` that follows must not find the node still exiting.
       const auto has_exited = [&] {

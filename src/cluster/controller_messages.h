@@ -65,6 +65,8 @@ struct SetNodeStateRequest {
   NodeId node{};
   Incarnation incarnation{};
   NodeState state = NodeState::kDraining;
+  // Otherwise a drain must leave a quarter of the usable capacity.
+  bool allows_capacity_loss = false;
 };
 
 // Sets NodeEntry::voter_fault, if `incarnation` is live.

@@ -4,8 +4,10 @@
 #include <set>
 
 #include "base/errors.h"
+#include "base/units.h"
 #include "cluster/voter_placement.h"
 #include "protocol/space_directory.h"
+#include "protocol/usable_capacity.h"
 
 namespace rostrum {
 namespace {
@@ -75,6 +77,24 @@ Status CheckDrain(const ClusterMap& map, const NodeEntry& drained,
                    "draining node {:?} would leave {} failure domains with a working disk; "
                    "tolerated_failures {} needs {}",
                    drained.contact.name, domains.size(), map.tolerated_failures, required_count);
+}
+
+// No domain counts as larger than the (2f + 1)-th, so the drain of one node can make most of the
+// others' capacity unusable. With tolerated_failures = 0, only its own is lost.
+Status CheckRemainingCapacity(const ClusterMap& map, NodeId drained) {
+  const uint64_t limit_bytes = ComputeSpaceLimitBytes(map, std::nullopt);
+  const uint64_t remaining_bytes = ComputeSpaceLimitBytes(map, drained);
+  if (map.tolerated_failures == 0 || remaining_bytes >= limit_bytes / 4) return {};
+  const auto format_usable_size = [&](uint64_t byte_count) {
+    return FormatSize(GetStreamLimit(byte_count) / (map.tolerated_failures + 1));
+  };
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "draining node {:?} would lower the usable capacity from {} to {}, because fewer "
+      "than {} failure domains would be large enough for a repair; add a node of its "
+      "size first, or pass --allow-capacity-loss",
+      map.nodes.at(drained).contact.name, format_usable_size(limit_bytes),
+      format_usable_size(remaining_bytes), 2 * map.tolerated_failures + 1);
 }
 
 }  // namespace
@@ -148,8 +168,11 @@ Status SetNodeState(ClusterMap& map, const SetNodeStateRequest& request,
   if (!map.IsLive(request.node, request.incarnation)) return {};
   NodeEntry& entry = map.nodes.at(request.node);
   // A refusal would not end a drain that has begun.
-  if (request.state == NodeState::kDraining && entry.state != NodeState::kDraining)
+  if (request.state == NodeState::kDraining && entry.state != NodeState::kDraining) {
     ROSTRUM_RETURN_IF_ERROR(CheckDrain(map, entry, suspects));
+    if (!request.allows_capacity_loss)
+      ROSTRUM_RETURN_IF_ERROR(CheckRemainingCapacity(map, request.node));
+  }
   entry.was_drained = entry.state == NodeState::kDraining && request.state == NodeState::kDead;
   entry.state = request.state;
   return {};

@@ -41,11 +41,12 @@ NodeId SelectNextVoter(const LeaderContext& context, NodeId previous) {
   return next == voters.end() ? *voters.begin() : *next;
 }
 
-// See DropReplicasRequest::sole_replicas.
-void AddSoleReplicas(const ShardState& state, DropReplicasRequest& request) {
+// Sets `live_objects` and `sole_replicas`.
+void AddLiveVersions(const ShardState& state, DropReplicasRequest& request) {
   for (const DroppedReplica& drop : request.replicas) {
     const std::optional<VersionId> id = state.catalog().FindObject(drop.object);
     if (!id) continue;
+    request.live_objects.insert(drop.object);
     const ReplicaList& replicas = state.catalog().GetVersion(*id).replicas;
     if (replicas.size() == 1) request.sole_replicas[drop.object] = replicas[0].GetId();
   }
@@ -88,7 +89,7 @@ Task<> DropSender::SendDrops(Holder holder) {
     const ptrdiff_t drop_count = std::min(std::ssize(queue), kMaxDropsPerRequest);
     DropReplicasRequest request;
     request.replicas.assign(queue.begin(), queue.begin() + drop_count);
-    AddSoleReplicas(context_.state(), request);
+    AddLiveVersions(context_.state(), request);
     auto call = relay == context_.rpc().local_node()
                     ? context_.rpc().Call(holder.first, request,
                                           loop.MakeDeadline(context_.GetFailureTimeout() / 4))

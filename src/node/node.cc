@@ -17,7 +17,8 @@ RecoveryGeneration FindLogGeneration(const raft::Host& host) {
 }
 
 NodeCapacity GetCapacity(const NodeUsage& usage) {
-  return {usage.ram_capacity_bytes, usage.disk_capacity_bytes, usage.max_copy_count};
+  return {usage.ram_capacity_bytes, usage.disk_capacity_bytes, usage.max_copy_count,
+          usage.filesystem_id};
 }
 
 }  // namespace
@@ -64,7 +65,9 @@ Node::Node(NodeEnvironment environment)
                               .capacity = GetCapacity(environment_.store.GetUsage())})) {
   environment_.transfer.SetRelayLister([this] {
     std::vector<NodeId> peers = ChoosePeerSet(data_view_.map(), data_view_.local_node());
-    std::erase_if(peers, [this](NodeId peer) { return !data_view_.IsResponsive(peer); });
+    std::erase_if(peers, [this](NodeId peer) {
+      return !data_view_.IsResponsive(peer) || data_view_.IsDegraded(peer);
+    });
     return peers;
   });
 }

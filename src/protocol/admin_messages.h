@@ -114,6 +114,7 @@ struct DrainRequest {
 
   std::string node_name;
   Duration timeout{};
+  bool allows_capacity_loss = false;  // See SetNodeStateRequest.
 };
 
 // Removes the dead node `node_name` from the status. It can join again.

@@ -10,6 +10,7 @@ struct NodeCapacity {
   uint64_t ram_bytes = 0;
   uint64_t disk_bytes = 0;
   uint64_t max_copy_count = 0;
+  uint64_t filesystem_id = 0;  // See NodeUsage.
 
   bool operator==(const NodeCapacity&) const = default;
 };

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "protocol/admission_class.h"
@@ -92,6 +93,7 @@ struct DropReplicasRequest {
   std::vector<DroppedReplica> replicas;
   // For each live version that the drops leave with a single replica: that replica.
   std::map<ObjectId, ReplicaId> sole_replicas;
+  std::set<ObjectId> live_objects;  // Their replicas are surplus, or have moved.
 };
 
 struct GetIncarnationRequest {

@@ -43,6 +43,20 @@ double GetUsableShare(const ClusterMap& map, const NodeEntry& own_entry,
                                       map.tolerated_failures, unit));
 }
 
+// A dead node counts, because its files stay and it may return.
+double GetFilesystemShare(const ClusterMap& map, const NodeEntry& own_entry) {
+  if (own_entry.capacity.filesystem_id == 0 || own_entry.capacity.disk_bytes == 0) return 1;
+  double total_disk_bytes = 0;
+  for (const auto& [node, entry] : map.nodes) {
+    if ((!entry.IsRemoved() || &entry == &own_entry) &&
+        entry.capacity.filesystem_id == own_entry.capacity.filesystem_id &&
+        entry.contact.host == own_entry.contact.host) {
+      total_disk_bytes += static_cast<double>(entry.capacity.disk_bytes);
+    }
+  }
+  return static_cast<double>(own_entry.capacity.disk_bytes) / total_disk_bytes;
+}
+
 }  // namespace
 
 double ComputeUsableShare(std::vector<uint64_t> domain_capacities, uint64_t own_capacity,
@@ -57,7 +71,28 @@ UsableShares GetUsableShares(const ClusterMap& map, NodeId node) {
   if (entry == nullptr || entry->capacity == NodeCapacity()) return {};
   return {GetUsableShare(map, *entry, CapacityResource::kBytes),
           GetUsableShare(map, *entry, CapacityResource::kDiskBytes),
-          GetUsableShare(map, *entry, CapacityResource::kCopyCount)};
+          GetUsableShare(map, *entry, CapacityResource::kCopyCount),
+          GetFilesystemShare(map, *entry)};
+}
+
+uint64_t ComputeSpaceLimitBytes(const ClusterMap& map, std::optional<NodeId> removed_node) {
+  DomainCapacities totals;
+  for (const auto& [node, entry] : map.nodes) {
+    if (entry.IsRemoved() || entry.state == NodeState::kDraining || node == removed_node) continue;
+    if (entry.capacity == NodeCapacity()) return 0;
+    totals[entry.domain] +=
+        GetNodeCapacityBytes(entry.capacity.ram_bytes, entry.capacity.disk_bytes);
+  }
+  const std::vector<uint64_t> capacities = ListCapacities(totals);
+  const uint64_t unit = FindMaxCountedCapacity(capacities, map.tolerated_failures);
+  double counted_bytes = 0;
+  for (const uint64_t capacity : capacities) {
+    counted_bytes +=
+        static_cast<double>(map.tolerated_failures == 0 ? capacity : std::min(capacity, unit));
+  }
+  // The share is the same for all counted bytes.
+  return static_cast<uint64_t>(counted_bytes *
+                               ComputeShareForUnit(capacities, unit, map.tolerated_failures, unit));
 }
 
 }  // namespace rostrum

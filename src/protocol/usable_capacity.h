@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -38,9 +39,15 @@ struct UsableShares {
   double bytes = 1;
   double durable_bytes = 1;  // Of the disk alone.
   double copy_count = 1;
+  // The part of its filesystem's free space that the node counts, because other nodes share it.
+  double filesystem = 1;
 };
 
 // A failure never raises the result, because puts would then take what its repair needs.
 UsableShares GetUsableShares(const ClusterMap& map, NodeId node);
+
+// Returns the sum of the nodes' limits of puts, as their options allow, once the draining nodes and
+// `removed_node` have left. It is 0 if a node has not reported its capacity.
+uint64_t ComputeSpaceLimitBytes(const ClusterMap& map, std::optional<NodeId> removed_node);
 
 }  // namespace rostrum

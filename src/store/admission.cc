@@ -5,6 +5,8 @@
 namespace rostrum {
 namespace {
 
+uint64_t GetMaxReserve(uint64_t limit) { return limit / 4; }
+
 bool IsPutAdmitted(const ResourceRequest& request, const ResourceState& state) {
   const uint64_t used_by_puts = state.used - state.excess;
   if (request.replaced_size) {
@@ -68,16 +70,24 @@ bool IsAdmitted(const ResourceRequest& request, const ResourceState& state) {
   return request.size + GetRepairReserve(request, state) <= state.free;
 }
 
-uint64_t ExcessTracker::UpdateExcess(uint64_t limit, uint64_t used, uint64_t non_put_total,
-                                     uint64_t full_reserve) {
-  // The first call finds no limit to compare with.
-  const uint64_t old_limit = limit_ == 0 ? limit : limit_;
-  excess_ =
-      std::min(SubtractSaturating(excess_ + (non_put_total - non_put_total_) + old_limit, limit),
-               SubtractSaturating(used, limit - std::min(full_reserve, limit / 4)));
-  limit_ = limit;
-  non_put_total_ = non_put_total;
-  return excess_;
+uint64_t ReserveUsage::GetExcess(const ResourceState& state, uint64_t full_reserve) const {
+  const uint64_t full_level = state.limit - std::min(full_reserve, GetMaxReserve(state.limit));
+  const uint64_t put_level = SubtractSaturating(used, SubtractSaturating(max_limit, state.limit));
+  return SubtractSaturating(state.used, std::max(full_level, put_level));
+}
+
+bool ReserveUsage::RecordPut(const ResourceState& state, uint64_t size) {
+  const uint64_t put_level = state.used - state.excess + size;
+  if (put_level <= state.limit - GetMaxReserve(state.limit)) return false;
+  const uint64_t new_used = put_level + SubtractSaturating(max_limit, state.limit);
+  if (new_used <= used) return false;
+  *this = {std::max(max_limit, state.limit), new_used};
+  return true;
+}
+
+void ReserveUsage::RecordRelease(uint64_t size) {
+  used = SubtractSaturating(used, size);
+  if (used <= max_limit - GetMaxReserve(max_limit)) *this = {};
 }
 
 }  // namespace rostrum

@@ -32,7 +32,7 @@ inline constexpr double kRebalancedShare = 0.75;
 struct ResourceState {
   uint64_t limit = 0;   // Of puts. See protocol/usable_capacity.h.
   uint64_t used = 0;    // Includes the replicas that versions with lineage lack.
-  uint64_t excess = 0;  // The part of `used` that does not count against the next stage.
+  uint64_t excess = 0;  // The part of `used` that does not count against the next stage's reserve.
   uint64_t free = 0;    // What the node can still store, regardless of `limit`.
   uint64_t stream_used = 0;
   // The sum over all streams, each up to `stream_used`. Streams of similar size would otherwise all
@@ -53,19 +53,21 @@ uint64_t GetPutReserve(uint64_t granularity, uint64_t stream_used, uint64_t peer
 
 bool IsAdmitted(const ResourceRequest& request, const ResourceState& state);
 
-// Tracks ResourceState::excess: how far a node exceeds the level at which a large stream stops,
-// because of repair, a restart or a lower limit. The puts that drain the space ignore that part.
-class ExcessTracker {
- public:
-  // `non_put_total` is the sum of all that the node has ever stored other than for puts.
-  // `full_reserve` is what a stream that fills the node leaves of `limit`.
-  uint64_t UpdateExcess(uint64_t limit, uint64_t used, uint64_t non_put_total,
-                        uint64_t full_reserve);
+// How far puts have filled a resource, once that is above three quarters of their limit. Only a put
+// raises it, and only a retirement lowers it. Repair, a restart or a lower limit therefore neither
+// takes the next stage's reserve nor renews it. The node stores it; see ReserveUsageFile.
+struct ReserveUsage {
+  // Returns ResourceState::excess. `full_reserve` is what a stream that fills the node leaves of
+  // `state.limit`.
+  uint64_t GetExcess(const ResourceState& state, uint64_t full_reserve) const;
+  // `state` precedes the put. Returns false if nothing changes.
+  bool RecordPut(const ResourceState& state, uint64_t size);
+  void RecordRelease(uint64_t size);
 
- private:
-  uint64_t excess_ = 0;
-  uint64_t limit_ = 0;
-  uint64_t non_put_total_ = 0;
+  bool operator==(const ReserveUsage&) const = default;
+
+  uint64_t max_limit = 0;  // A lower limit leaves as much to puts as this one.
+  uint64_t used = 0;
 };
 
 }  // namespace rostrum

@@ -34,16 +34,20 @@ struct CopyState : boost::intrusive::list_base_hook<> {
   uint32_t read_count = 0;                       // By this node's clients, since the last prefetch.
   uint8_t missing_replica_count = 0;             // See CopyOptions.
   Residency residency = Residency::kNone;
+  // Its removal lowers the ReserveUsage of these resources.
+  bool releases_bytes : 1 = false;
+  bool releases_disk_bytes : 1 = false;
+  bool releases_copy_count : 1 = false;
   bool is_in_store = false;
   bool is_cache = false;
-  bool is_put = false;      // It was admitted within the limit of puts.
   bool is_standby = false;  // No reader on this node is expected.
   bool is_moving = false;
   bool is_durable = false;  // It has to stay synced to disk.
   bool is_sync_requested = false;
   bool requires_durability = false;  // The sync was not only requested by a flush.
   bool is_incoming = false;
-  bool is_recovered = false;  // An earlier process wrote it, and may have synced it.
+  bool is_recovered = false;         // An earlier process wrote it, and may have synced it.
+  bool is_verified_by_scan = false;  // See VerificationScope::accepts_scan.
 };
 
 // This node's unconsumed replicas of one name, in order of their commits.

@@ -18,11 +18,6 @@ Residency ComputeResidency(const StoredCopy& copy, bool is_complete) {
   return copy.is_moving ? Residency::kMoving : Residency::kDirty;
 }
 
-StreamHolding GetCharge(const StoredCopy& copy) {
-  const uint64_t replica_count = 1 + copy.missing_replica_count;
-  return {replica_count * Arena::GetFootprint(copy.GetDescriptor()), replica_count};
-}
-
 Status MakeEarlyRemovalError() {
   return {ErrorCode::kNotFound, "the copy was removed before it was complete"};
 }
@@ -50,7 +45,7 @@ void CopyTable::Insert(const std::shared_ptr<StoredCopy>& copy) {
   copy->is_in_store = true;
   copy->arrival_time = copy->access_time = loop_.GetTime();
   UpdateResidency(*copy);
-  if (!copy->is_cache) return AddReplica(*copy);
+  if (!copy->is_cache) return AddToStream(*copy);
   cache_copies_.push_back(*copy);
   if (cache_expiry_.GetTaskCount() == 0) cache_expiry_.Spawn(ExpireCacheCopies());
 }
@@ -110,7 +105,7 @@ void CopyTable::FinishDiskOperation(StoredCopy& copy, const Status& status) {
 void CopyTable::PromoteToReplica(StoredCopy& copy) {
   cache_copies_.erase(cache_copies_.iterator_to(copy));
   copy.is_cache = false;
-  AddReplica(copy);
+  AddToStream(copy);
   UpdateResidency(copy);
 }
 
@@ -119,7 +114,6 @@ void CopyTable::DemoteToCache(StoredCopy& copy) {
   RemoveFromBacklog(copy);
   SubtractFromStream(copy);
   copy.missing_replica_count = 0;
-  copy.is_put = false;
   copy.is_cache = true;
   copy.access_time = loop_.GetTime();
   cache_copies_.push_back(copy);
@@ -226,11 +220,9 @@ void CopyTable::SetMissingReplicaCount(StoredCopy& copy, uint32_t count) {
   AddToStream(copy);
 }
 
-void CopyTable::AddReplica(const StoredCopy& copy) {
-  AddToStream(copy);
-  if (copy.is_put) return;
-  non_put_total_.byte_count += GetCharge(copy).byte_count;
-  non_put_total_.copy_count += GetCharge(copy).copy_count;
+StreamHolding CopyTable::GetCharge(const StoredCopy& copy) {
+  const uint64_t replica_count = 1 + copy.missing_replica_count;
+  return {replica_count * Arena::GetFootprint(copy.GetDescriptor()), replica_count};
 }
 
 void CopyTable::AddToStream(const StoredCopy& copy) {

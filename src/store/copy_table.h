@@ -74,8 +74,7 @@ class CopyTable {
   uint64_t missing_bytes() const {
     return missing_bytes_;
   }  // The part of that which is not stored.
-  // Of all replicas that have ever been inserted without `is_put`.
-  const StreamHolding& non_put_total() const { return non_put_total_; }
+  static StreamHolding GetCharge(const StoredCopy& copy);
   StreamHolding GetStreamHolding(std::string_view stream) const;
   const auto& stream_holdings() const { return stream_holdings_; }
   size_t GetBacklogLength(std::string_view name) const;
@@ -89,7 +88,6 @@ class CopyTable {
     std::array<std::vector<StoredCopy*>, 2> copies;
   };
 
-  void AddReplica(const StoredCopy& copy);
   void AddToStream(const StoredCopy& copy);
   void SubtractFromStream(const StoredCopy& copy);
   void RemoveFromBacklog(StoredCopy& copy);
@@ -106,7 +104,6 @@ class CopyTable {
   std::unordered_map<uint64_t, NameBacklog> backlogs_;
   boost::intrusive::list<CopyState> cache_copies_;  // By access time.
   StreamHolding charged_;
-  StreamHolding non_put_total_;
   uint64_t missing_bytes_ = 0;
   uint64_t incoming_bytes_ = 0;
   std::minstd_rand random_;

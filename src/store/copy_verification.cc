@@ -27,6 +27,10 @@ Task<Status> VerifyMemory(EventLoop& loop, const StoredCopy& copy, const ArenaBu
 }  // namespace
 
 Task<Status> CopyVerifier::VerifyCopy(std::shared_ptr<StoredCopy> copy, VerificationScope scope) {
+  if (std::exchange(copy->is_verified_by_scan, false) && scope.accepts_scan &&
+      !copy->IsInMemory() && !DependsOnFailingDisk(*copy)) {
+    co_return Status();
+  }
   Status status = co_await VerifyTiers(copy, scope);
   while (status.code() == ErrorCode::kCancelled) {
     if (copy->disk_operation) co_await copy->disk_operation->Wait();

@@ -68,6 +68,11 @@ class Disk {
   // Returns the space of `range` to the filesystem. It reads as zeros afterwards.
   virtual Status PunchHole(SpillFileId file, Extent range) = 0;
 
+  // The contents of ReserveUsageFile, which need no alignment. A write replaces them without a
+  // sync. A read fails with kNotFound if there has been no write.
+  virtual Result<Bytes> ReadReserveUsage() = 0;
+  virtual Status WriteReserveUsage(ByteView contents) = 0;
+
   // A file survives a power loss once both it and the directory are synced.
   virtual Status SyncFile(SpillFileId file) = 0;
   virtual Status SyncDirectory() = 0;

@@ -388,7 +388,9 @@ uint64_t DiskSpace::GetAvailableBytes() const {
 }
 
 uint64_t DiskSpace::GetEffectiveCapacity() const {
-  return std::min(capacity_, used_bytes_ + std::min(free_space_.byte_count, GetFlushableBytes()));
+  const auto free_bytes =
+      static_cast<double>(std::min(free_space_.byte_count, GetFlushableBytes()));
+  return std::min(capacity_, used_bytes_ + static_cast<uint64_t>(filesystem_share_ * free_bytes));
 }
 
 uint64_t DiskSpace::GetAllocatableBytes() const {

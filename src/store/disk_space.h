@@ -98,7 +98,10 @@ class DiskSpace {
   uint64_t GetAvailablePackBytes() const;
   // The size of the largest file that an allocation may create.
   uint64_t GetAllocatableBytes() const;
-  // `capacity()`, or less if the filesystem is smaller. A failure of the disk does not change it.
+  // See UsableShares::filesystem.
+  void set_filesystem_share(double share) { filesystem_share_ = share; }
+  // `capacity()`, or less if the node's share of the filesystem is smaller. A failure of the disk
+  // does not change it.
   uint64_t GetEffectiveCapacity() const;
   uint64_t capacity() const { return capacity_; }
   uint64_t used_bytes() const { return used_bytes_; }
@@ -156,6 +159,7 @@ class DiskSpace {
   size_t removal_count_ = 0;      // Of the files whose removal has not finished.
 
   FreeSpace free_space_;
+  double filesystem_share_ = 1;
   uint64_t measured_used_bytes_ = 0;  // `used_bytes_` when `free_space_` was last read.
   Notifier free_space_refreshed_{loop_};
   // What the files had when the filesystem, which may hide a quota, last refused another.

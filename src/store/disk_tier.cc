@@ -384,8 +384,10 @@ Task<CopyList> DiskTier::RecoverFile(SpillFileInfo file) {
   auto block = blocks.begin();
   for (const BlockHeader& header : headers) {
     DiskLocation location{*block++, header.offset + BlockLayout(header).GetDataOffset()};
+    const bool is_intact = scan.intact_offsets.contains(header.offset);
     for (const BlockEntry& entry : header.entries) {
       copies.push_back(std::make_shared<StoredCopy>(entry.object, nullptr, location, stager_));
+      copies.back()->is_verified_by_scan = is_intact;
       for (uint32_t index = 0; index < entry.chunk_checksums.size(); ++index) {
         copies.back()->MarkChunkReady(index, entry.chunk_checksums[index]);
       }

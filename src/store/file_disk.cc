@@ -154,6 +154,23 @@ class FileDisk final : public Disk {
     });
   }
 
+  Result<Bytes> ReadReserveUsage() override {
+    const FileDescriptor file(openat(parent_.get(), reserve_name_.c_str(), O_RDONLY | O_CLOEXEC));
+    if (file.IsOpen()) return ReadToEnd(file, reserve_name_, kSectorBytes);
+    const ErrorCode code = errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIoError;
+    return Status(code, MakeSystemError("open " + reserve_name_).message());
+  }
+
+  // Overwrites the file, which needs no space on a filesystem that has filled since the first call.
+  Status WriteReserveUsage(ByteView contents) override {
+    const FileDescriptor file(openat(parent_.get(), reserve_name_.c_str(),
+                                     O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    if (!file.IsOpen()) return MakeSystemError("open " + reserve_name_);
+    ROSTRUM_RETURN_IF_ERROR(WriteAt(file, 0, contents));
+    if (ftruncate(file.get(), std::ssize(contents)) == 0) return {};
+    return MakeSystemError("truncate " + reserve_name_);
+  }
+
   Status SyncFile(SpillFileId file) override {
     return CallOnFile("fdatasync", file, O_WRONLY, fdatasync);
   }
@@ -206,6 +223,7 @@ class FileDisk final : public Disk {
   const std::filesystem::path directory_;
   const FileDescriptor parent_;
   const std::string name_ = directory_.filename();
+  const std::string reserve_name_ = name_ + ".reserve";
   const std::shared_ptr<LogReserve> log_reserve_;
   std::atomic<int> open_flags_;
   const Result<std::string> disk_number_ = FindDiskNumber(directory_);

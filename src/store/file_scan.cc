@@ -68,14 +68,16 @@ Task<FileScan> ScanReadableSectors(EventLoop& loop, DiskQueue& queue, SpillFileI
 
 Task<FileScan> ScanFile(EventLoop& loop, DiskQueue& queue, SpillFileInfo file,
                         bool skips_bad_sectors) {
-  const auto read_headers = [file](Disk& disk) -> Result<std::vector<BlockHeader>> {
-    Result<std::vector<BlockHeader>> headers = ReadBlockHeaders(disk, file);
+  const auto intact_offsets = std::make_shared<std::set<uint64_t>>();
+  const auto read_headers = [file, intact_offsets](Disk& disk) -> Result<std::vector<BlockHeader>> {
+    Result<std::vector<BlockHeader>> headers = ReadBlockHeaders(disk, file, intact_offsets.get());
     if (headers.ok() || disk.CheckFileExists(file.id).code() != ErrorCode::kCorruption)
       return headers;
     return Status(ErrorCode::kNotFound, headers.status().message());
   };
   auto reading = RunScan(loop, queue, file.id.is_pack ? file.size : kSectorBytes, read_headers);
   FileScan scan = co_await reading;
+  if (scan.status.ok()) scan.intact_offsets = std::move(*intact_offsets);
   if (scan.status.code() != ErrorCode::kIoError || !file.id.is_pack || !skips_bad_sectors)
     co_return scan;
   FileScan partial_scan = co_await ScanReadableSectors(loop, queue, file);

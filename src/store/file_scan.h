@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "store/disk_queue.h"
@@ -9,7 +10,8 @@ namespace rostrum {
 
 struct FileScan {
   std::vector<BlockHeader> headers;
-  Status status;  // After an error, the file may have further blocks.
+  std::set<uint64_t> intact_offsets;  // See ReadBlockHeaders.
+  Status status;                      // After an error, the file may have further blocks.
 };
 
 // Reads the headers of a spill file, and waits while the disk is stalled. With `skips_bad_sectors`,

@@ -64,7 +64,7 @@ std::string ReplicaAdmission::FindExceededLimit(const ObjectDescriptor& object,
   const std::string_view stream = GetStreamName(object.name);
   std::string limit = CheckCopyCount(stream, options);
   if (limit.empty()) limit = CheckBytes(stream, Arena::GetFootprint(object), options);
-  if (limit.empty() && is_durable_ && is_durable_(stream))
+  if (limit.empty() && IsDurable(stream))
     limit = CheckDiskBytes(stream, BlockLayout(object).GetLength(), options);
   return limit;
 }
@@ -100,23 +100,27 @@ uint64_t ReplicaAdmission::GetRetentionReserve(std::string_view stream) const {
   return reserve;
 }
 
-std::string ReplicaAdmission::CheckCopyCount(std::string_view stream,
-                                             const CopyOptions& options) const {
+ResourceState ReplicaAdmission::GetCopyCountState(std::string_view stream) const {
   ResourceState state{.limit = ApplyShare(shares_.copy_count, max_copy_count_),
                       .used = table_.charged().copy_count,
                       .free = SubtractSaturating(max_copy_count_, table_.replica_count()),
                       .stream_used = table_.GetStreamHolding(stream).copy_count};
+  if (2 * state.used >= state.limit) {
+    state.excess =
+        reserve_.usages().copy_count.GetExcess(state, state.limit / 9 + GetRetentionReserve({}));
+  }
+  return state;
+}
+
+std::string ReplicaAdmission::CheckCopyCount(std::string_view stream,
+                                             const CopyOptions& options) const {
+  ResourceState state = GetCopyCountState(stream);
   ResourceRequest request = MakeResourceRequest(options, /*size=*/1, state.stream_used);
   request.granularity = 0;  // One free copy fits any object.
   if (request.replaced_size) request.replaced_size = 1;
-  uint64_t full_reserve = state.limit / 9;
-  if (2 * state.used >= state.limit) {
-    // The reserve vanishes for a small stream, which may itself be the next stage's output.
+  // The reserve vanishes for a small stream, which may itself be the next stage's output.
+  if (2 * state.used >= state.limit)
     request.extra_reserve += std::min(GetRetentionReserve(stream), state.stream_used / 3);
-    full_reserve += GetRetentionReserve({});
-  }
-  state.excess = copy_excess_.UpdateExcess(state.limit, state.used,
-                                           table_.non_put_total().copy_count, full_reserve);
   // A much larger stream has left its reserve to this one, which may need all of it.
   const auto get_count = [&](std::string_view /*name*/, const StreamHolding& holding) {
     return holding.copy_count <= 2 * state.stream_used ? holding.copy_count : 0;
@@ -128,15 +132,19 @@ std::string ReplicaAdmission::CheckCopyCount(std::string_view stream,
       stream, state.used, max_copy_count_, state.limit);
 }
 
-std::string ReplicaAdmission::CheckBytes(std::string_view stream, uint64_t size,
-                                         const CopyOptions& options) const {
+ResourceState ReplicaAdmission::GetByteState(std::string_view stream) const {
   ResourceState state{.limit = ApplyShare(shares_.bytes, GetNodeCapacity()),
                       .used = table_.charged().byte_count,
-                      .free = GetFreeBytesFor(stream, size, options.purpose),
                       .stream_used = table_.GetStreamHolding(stream).byte_count};
   state.excess =
-      byte_excess_.UpdateExcess(state.limit, state.used, table_.non_put_total().byte_count,
-                                std::max(state.limit / 9, 3 * GetMeanObjectBytes()));
+      reserve_.usages().bytes.GetExcess(state, std::max(state.limit / 9, 3 * GetMeanObjectBytes()));
+  return state;
+}
+
+std::string ReplicaAdmission::CheckBytes(std::string_view stream, uint64_t size,
+                                         const CopyOptions& options) const {
+  ResourceState state = GetByteState(stream);
+  state.free = GetFreeBytesFor(stream, size, options.purpose);
   const auto get_bytes = [](std::string_view /*name*/, const StreamHolding& holding) {
     return holding.byte_count;
   };
@@ -155,13 +163,7 @@ std::string ReplicaAdmission::CheckBytes(std::string_view stream, uint64_t size,
 }
 
 // Other replicas can move to RAM, so a durable stream competes only with durable ones.
-std::string ReplicaAdmission::CheckDiskBytes(std::string_view stream, uint64_t length,
-                                             const CopyOptions& options) const {
-  if (const Status& failure = space_.disk_failure();
-      !failure.ok() && IsPutPurpose(options.purpose)) {
-    return fmt::format("refuses the durable stream {:?}: its disk failed: {}", stream,
-                       failure.message());
-  }
+ResourceState ReplicaAdmission::GetDiskState(std::string_view stream, uint64_t length) const {
   uint64_t other_bytes = 0;
   for (const auto& [name, holding] : table_.stream_holdings()) {
     if (!is_durable_(name)) other_bytes += holding.byte_count;
@@ -175,21 +177,32 @@ std::string ReplicaAdmission::CheckDiskBytes(std::string_view stream, uint64_t l
   const bool is_small_stream = holding.byte_count + length <= GetNextStageReserve(length);
   const uint64_t flushed_bytes = is_small_stream ? 0 : space_.GetExcessBytes();
 
-  const auto get_length = [this](std::string_view name, const StreamHolding& other) {
-    return is_durable_(name) ? EstimateDiskLength(other) : 0;
-  };
   uint64_t max_durable_bytes = 0;
-  for (const auto& [name, other] : table_.stream_holdings())
-    max_durable_bytes += get_length(name, other);
+  for (const auto& [name, other] : table_.stream_holdings()) {
+    if (is_durable_(name)) max_durable_bytes += EstimateDiskLength(other);
+  }
   ResourceState state{
       .limit = ApplyShare(shares_.durable_bytes, space_.GetEffectiveCapacity()),
       .used = std::min(space_.used_bytes() - movable_bytes + pending_bytes, max_durable_bytes),
       .free = SubtractSaturating(space_.GetAvailablePackBytes() + movable_bytes,
                                  pending_bytes + flushed_bytes)};
   state.stream_used = std::min(EstimateDiskLength(holding), state.used);
-  state.excess =
-      disk_excess_.UpdateExcess(state.limit, state.used, EstimateDiskLength(table_.non_put_total()),
-                                std::max(state.limit / 9, 3 * GetMeanObjectBytes()));
+  state.excess = reserve_.usages().disk_bytes.GetExcess(
+      state, std::max(state.limit / 9, 3 * GetMeanObjectBytes()));
+  return state;
+}
+
+std::string ReplicaAdmission::CheckDiskBytes(std::string_view stream, uint64_t length,
+                                             const CopyOptions& options) const {
+  if (const Status& failure = space_.disk_failure();
+      !failure.ok() && IsPutPurpose(options.purpose)) {
+    return fmt::format("refuses the durable stream {:?}: its disk failed: {}", stream,
+                       failure.message());
+  }
+  ResourceState state = GetDiskState(stream, length);
+  const auto get_length = [this](std::string_view name, const StreamHolding& other) {
+    return is_durable_(name) ? EstimateDiskLength(other) : 0;
+  };
   ResourceRequest request = MakeResourceRequest(options, length, state.stream_used);
   if (request.replaced_size)
     request.replaced_size = EstimateDiskLength({*request.replaced_size, 1});
@@ -199,6 +212,38 @@ std::string ReplicaAdmission::CheckDiskBytes(std::string_view stream, uint64_t l
       "{}, and it has {} free, of which some is for other streams; the limit is {}",
       FormatSize(length), stream, FormatSize(state.used), FormatSize(state.limit),
       FormatSize(state.free), DescribeDiskLimit());
+}
+
+void ReplicaAdmission::RecordPut(StoredCopy& copy) {
+  const std::string_view stream = GetStreamName(copy.GetDescriptor().name);
+  const StreamHolding charge = CopyTable::GetCharge(copy);
+  ReserveUsages usages = reserve_.usages();
+  copy.releases_bytes = usages.bytes.RecordPut(GetByteState(stream), charge.byte_count);
+  copy.releases_copy_count =
+      usages.copy_count.RecordPut(GetCopyCountState(stream), charge.copy_count);
+  if (IsDurable(stream)) {
+    const uint64_t length = BlockLayout(copy.GetDescriptor()).GetLength();
+    copy.releases_disk_bytes = usages.disk_bytes.RecordPut(GetDiskState(stream, length), length);
+  }
+  reserve_.SetUsages(usages);
+}
+
+void ReplicaAdmission::RecordDrop(StoredCopy& copy, bool has_retired) const {
+  copy.releases_bytes = copy.releases_copy_count = has_retired;
+  // A deleted stream is no longer durable.
+  copy.releases_disk_bytes = has_retired && (copy.requires_durability ||
+                                             IsDurable(GetStreamName(copy.GetDescriptor().name)));
+}
+
+void ReplicaAdmission::RecordRemoval(StoredCopy& copy) {
+  const StreamHolding charge = CopyTable::GetCharge(copy);
+  ReserveUsages usages = reserve_.usages();
+  if (copy.releases_bytes) usages.bytes.RecordRelease(charge.byte_count);
+  if (copy.releases_copy_count) usages.copy_count.RecordRelease(charge.copy_count);
+  if (copy.releases_disk_bytes)
+    usages.disk_bytes.RecordRelease(BlockLayout(copy.GetDescriptor()).GetLength());
+  copy.releases_bytes = copy.releases_copy_count = copy.releases_disk_bytes = false;
+  reserve_.SetUsages(usages);
 }
 
 uint64_t ReplicaAdmission::GetFreeBytesFor(std::string_view stream, uint64_t size,

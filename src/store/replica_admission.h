@@ -6,6 +6,7 @@
 
 #include "store/admission.h"
 #include "store/arena.h"
+#include "store/reserve_usage_file.h"
 #include "store/spiller.h"
 #include "store/store.h"
 
@@ -15,15 +16,19 @@ namespace rostrum {
 class ReplicaAdmission {
  public:
   ReplicaAdmission(EventLoop& loop, const Arena& arena, CopyTable& table, DiskSpace& space,
-                   Spiller& spiller, uint64_t max_copy_count)
+                   Spiller& spiller, ReserveUsageFile& reserve, uint64_t max_copy_count)
       : loop_(loop),
         arena_(arena),
         table_(table),
         space_(space),
         spiller_(spiller),
+        reserve_(reserve),
         max_copy_count_(max_copy_count) {}
 
-  void set_usable_shares(const UsableShares& shares) { shares_ = shares; }
+  void SetUsableShares(const UsableShares& shares) {
+    shares_ = shares;
+    space_.set_filesystem_share(shares.filesystem);
+  }
   void set_durable_stream_filter(Store::StreamFilter filter) { is_durable_ = std::move(filter); }
   void set_retained_counts(Store::RetainedCounts counts) { retained_counts_ = std::move(counts); }
   uint64_t max_copy_count() const { return max_copy_count_; }
@@ -35,6 +40,12 @@ class ReplicaAdmission {
   // False if an admitted put has to go to the disk, because the remaining RAM is what the next
   // stage would have if the disk failed or filled unexpectedly.
   bool MayPutInMemory(const ObjectDescriptor& object) const;
+
+  // These keep the ReserveUsages. Call RecordPut before `copy` counts as a replica, and
+  // RecordRemoval before it stops counting. Store documents RecordDrop.
+  void RecordPut(StoredCopy& copy);
+  void RecordDrop(StoredCopy& copy, bool has_retired) const;
+  void RecordRemoval(StoredCopy& copy);
 
   CapacityUsage GetCapacityUsage() const;
   // What both tiers can still store of replicas, regardless of the limit of puts.
@@ -52,6 +63,13 @@ class ReplicaAdmission {
     CopyOptions options;
     TimePoint expiry_time;
   };
+
+  // These set neither `peer_used` nor, for bytes, `free`. `length` is what the replica takes on
+  // disk.
+  ResourceState GetCopyCountState(std::string_view stream) const;
+  ResourceState GetByteState(std::string_view stream) const;
+  ResourceState GetDiskState(std::string_view stream, uint64_t length) const;
+  bool IsDurable(std::string_view stream) const { return is_durable_ && is_durable_(stream); }
 
   // See FindExceededLimit.
   std::string CheckCopyCount(std::string_view stream, const CopyOptions& options) const;
@@ -81,14 +99,11 @@ class ReplicaAdmission {
   const CopyTable& table_;
   DiskSpace& space_;
   Spiller& spiller_;
+  ReserveUsageFile& reserve_;
   const uint64_t max_copy_count_;
   UsableShares shares_;
   Store::StreamFilter is_durable_;
   Store::RetainedCounts retained_counts_;
-  // Each check brings these up to date.
-  mutable ExcessTracker byte_excess_;
-  mutable ExcessTracker disk_excess_;
-  mutable ExcessTracker copy_excess_;
   std::optional<Refusal> last_refusal_;
 };
 

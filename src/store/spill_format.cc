@@ -56,6 +56,20 @@ Result<uint64_t> ReadScanSize(Disk& disk, const SpillFileInfo& file) {
   return header_size.ok() ? std::min(readable_size, AlignUp(*header_size, kSectorBytes)) : 0;
 }
 
+// False also if the objects are not within `contents`, which start at the start of the file.
+bool HasIntactData(const BlockHeader& header, ByteView contents) {
+  uint64_t offset = header.offset + BlockLayout(header).GetDataOffset();
+  for (const BlockEntry& entry : header.entries) {
+    if (offset + entry.object.size > contents.size()) return false;
+    for (uint32_t index = 0; index < entry.chunk_checksums.size(); ++index) {
+      const ByteView chunk = contents.subspan(offset, entry.object.GetChunkLength(index));
+      if (ComputeChecksum(chunk) != entry.chunk_checksums[index]) return false;
+      offset += chunk.size();
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 uint64_t GetMaxEntrySize(const ObjectDescriptor& object) {
@@ -133,12 +147,18 @@ Result<BlockHeader> DecodeBlockHeader(ByteView block, SpillFileId file, uint64_t
   return header;
 }
 
-Result<std::vector<BlockHeader>> ReadBlockHeaders(Disk& disk, const SpillFileInfo& file) {
+Result<std::vector<BlockHeader>> ReadBlockHeaders(Disk& disk, const SpillFileInfo& file,
+                                                  std::set<uint64_t>* intact_offsets) {
   const Result<uint64_t> scan_size = ReadScanSize(disk, file);
   ROSTRUM_RETURN_IF_ERROR(scan_size);
   const AlignedMemory contents(*scan_size);
   ROSTRUM_RETURN_IF_ERROR(disk.Read(file.id, 0, contents.bytes()));
-  return DecodeBlockHeaders(contents.bytes(), file);
+  Result<std::vector<BlockHeader>> headers = DecodeBlockHeaders(contents.bytes(), file);
+  if (!headers.ok() || intact_offsets == nullptr) return headers;
+  for (const BlockHeader& header : *headers) {
+    if (HasIntactData(header, contents.bytes())) intact_offsets->insert(header.offset);
+  }
+  return headers;
 }
 
 Result<std::vector<BlockHeader>> DecodeBlockHeaders(ByteView contents, const SpillFileInfo& file) {

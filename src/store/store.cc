@@ -37,7 +37,7 @@ ArenaAllocatorFactory ChooseAllocator(const StoreOptions& options) {
 class TieredStore final : public Store {
  public:
   TieredStore(EventLoop& loop, const StoreOptions& options, std::shared_ptr<Arena> arena,
-              std::unique_ptr<Disk> disk)
+              std::unique_ptr<Disk> disk, const ReserveUsages& reserve_usages)
       : loop_(loop),
         may_overflow_(!options.use_local_spill_only),
         filesystem_id_(disk->ReadFilesystemId()),
@@ -49,7 +49,8 @@ class TieredStore final : public Store {
         disk_(handle_, queue_, space_),
         spiller_(loop, table_, space_, disk_, arena_->GetCapacity(),
                  [this] { OnCapacityChanged(); }),
-        admission_(loop, *arena_, table_, space_, spiller_, options.max_copy_count),
+        reserve_(loop, queue_, reserve_usages),
+        admission_(loop, *arena_, table_, space_, spiller_, reserve_, options.max_copy_count),
         capacity_(loop, *arena_, table_, space_, disk_, spiller_, admission_),
         capacity_changed_(loop),
         recovery_(loop, table_, disk_, options.max_copy_count) {
@@ -110,9 +111,7 @@ class TieredStore final : public Store {
 
   CapacityUsage GetCapacityUsage() const override { return admission_.GetCapacityUsage(); }
 
-  void SetUsableShares(const UsableShares& shares) override {
-    admission_.set_usable_shares(shares);
-  }
+  void SetUsableShares(const UsableShares& shares) override { admission_.SetUsableShares(shares); }
 
   void SetMissingReplicaCount(ObjectId object, uint32_t count) override {
     const std::shared_ptr<StoredCopy> copy = table_.Find(object);
@@ -139,8 +138,15 @@ class TieredStore final : public Store {
 
   std::shared_ptr<Copy> FindCopy(ObjectId object) const override { return table_.Find(object); }
 
+  void RecordDrop(Copy& copy, bool has_retired) override {
+    admission_.RecordDrop(static_cast<StoredCopy&>(copy), has_retired);
+  }
+
   void RemoveCopy(ObjectId object) override {
-    if (const auto copy = table_.Find(object)) compactor_.RecordRemoval(*copy);
+    if (const auto copy = table_.Find(object)) {
+      admission_.RecordRemoval(*copy);
+      compactor_.RecordRemoval(*copy);
+    }
     table_.Remove(object);
     // Paced writes would pin the whole copy for seconds, while its removal lowers their rate.
     queue_.CancelSpill(object);
@@ -185,12 +191,17 @@ class TieredStore final : public Store {
     if (!copy.is_in_store) return {ErrorCode::kNotFound, "the copy was removed"};
     if (!copy.is_cache) return {};
     ROSTRUM_RETURN_IF_ERROR(admission_.AdmitReplica(copy.GetDescriptor(), purpose));
+    if (IsPutPurpose(purpose)) admission_.RecordPut(copy);
     table_.PromoteToReplica(copy);
     spiller_.StartSpills();
     return {};
   }
 
-  void DemoteCopy(Copy& copy) override { table_.DemoteToCache(static_cast<StoredCopy&>(copy)); }
+  void DemoteCopy(Copy& base_copy) override {
+    auto& copy = static_cast<StoredCopy&>(base_copy);
+    admission_.RecordRemoval(copy);
+    table_.DemoteToCache(copy);
+  }
 
   void MarkUnconsumed(Copy& copy) override {
     table_.AppendToBacklog(static_cast<StoredCopy&>(copy));
@@ -428,8 +439,8 @@ class TieredStore final : public Store {
                                              std::move(reservation.location), disk_.stager());
     copy->is_cache = IsCachePurpose(purpose);
     copy->is_standby = !copy->is_cache && purpose != CopyPurpose::kDelivery;
-    copy->is_put = IsPutPurpose(purpose) || purpose == CopyPurpose::kOverflow;
     copy->missing_replica_count = options.missing_replica_count;
+    if (IsPutPurpose(purpose) || purpose == CopyPurpose::kOverflow) admission_.RecordPut(*copy);
     table_.Insert(copy);
     if (IsPutPurpose(purpose)) spiller_.RecordCommitActivity(copy->arrival_time);
     spiller_.StartSpills();
@@ -494,6 +505,7 @@ class TieredStore final : public Store {
   CopyTable table_;
   DiskTier disk_;
   Spiller spiller_;
+  ReserveUsageFile reserve_;
   ReplicaAdmission admission_;
   CapacityManager capacity_;
   CopyVerifier verifier_{loop_, table_, space_, disk_, spiller_};
@@ -514,7 +526,9 @@ Result<std::unique_ptr<Store>> OpenTieredStore(EventLoop& loop, const StoreOptio
   ROSTRUM_RETURN_IF_ERROR(files);
   const Result<FreeSpace> free_space = disk->GetFreeSpace();
   ROSTRUM_RETURN_IF_ERROR(free_space);
-  auto store = std::make_unique<TieredStore>(loop, options, std::move(arena), std::move(disk));
+  const ReserveUsages reserve_usages = ReserveUsageFile::ReadUsages(*disk);
+  auto store = std::make_unique<TieredStore>(loop, options, std::move(arena), std::move(disk),
+                                             reserve_usages);
   store->StartRecovery(std::move(*files), *free_space);
   return std::unique_ptr<Store>(std::move(store));
 }

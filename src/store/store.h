@@ -56,6 +56,9 @@ struct VerificationScope {
   TimePoint min_header_check_time = TimePoint::min();
   // The data is included if the copy is in RAM, and in a block that was written before this time.
   TimePoint min_trusted_write_time = TimePoint::min();
+  // The scan at the start reads whole pack files, and checks their data. That result stands in for
+  // the first verification of a copy, unless a read of the copy has failed since.
+  bool accepts_scan = false;
 };
 
 struct FlushSpace {
@@ -147,6 +150,9 @@ class Store {
 
   // Returns a complete or incomplete copy, or null. Thread-safe.
   virtual std::shared_ptr<Copy> FindCopy(ObjectId object) const = 0;
+  // Call it before removing a replica that its shard has dropped. Only a version that `has_retired`
+  // returns capacity to the next stage's reserve; the replica of a live one has only moved.
+  virtual void RecordDrop(Copy& copy, bool has_retired) = 0;
   virtual void RemoveCopy(ObjectId object) = 0;
   // Undoes the removal of a complete replica. The store must have no copy of its object.
   virtual void ReinsertCopy(std::shared_ptr<Copy> copy) = 0;

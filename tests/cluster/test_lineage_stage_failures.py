@@ -233,7 +233,7 @@ def test_consumer_drains_a_space_too_full_for_replicas(
         producer = stage.connect_producer(spare_node.name)
         stage.put_dependents(producer, 40, 1_000_000, suffix=node.name)
     for node in spare_nodes:
-        cluster.run_cli("drain", node.name)
+        cluster.run_cli("drain", node.name, "--allow-capacity-loss")
     assert stage.get_recipe_status()["dependent_versions"] > 120
     cluster.nodes[5].kill()
     stage.workers[0].kill()

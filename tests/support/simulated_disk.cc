@@ -92,6 +92,18 @@ class SimulatedDisk::Handle final : public Disk {
     return {};
   }
 
+  Result<Bytes> ReadReserveUsage() override {
+    if (disk_.conditions.fails_reads) return MakeIoError();
+    if (disk_.reserve_usage.empty()) return Status(ErrorCode::kNotFound, "No such file");
+    return disk_.reserve_usage;
+  }
+
+  Status WriteReserveUsage(ByteView contents) override {
+    if (disk_.conditions.fails_writes) return MakeIoError();
+    disk_.reserve_usage = CopyBytes(contents);
+    return {};
+  }
+
   Status SyncFile(SpillFileId file) override {
     if (disk_.conditions.fails_writes || disk_.conditions.fails_syncs ||
         !disk_.files.contains(file))

@@ -52,6 +52,7 @@ class SimulatedDisk {
 
   Conditions conditions;
   FileMap files;  // Clear it to wipe the disk, or assign an earlier value to roll it back.
+  Bytes reserve_usage;
   uint64_t write_count = 0;
   uint64_t sync_count = 0;
 

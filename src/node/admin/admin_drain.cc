@@ -62,7 +62,8 @@ Task<Result<EmptyReply>> DrainNode(AdminContext context, session::DrainRequest r
   const NodeEntry* entry = context.view.map().FindNode(node);
   if (entry == nullptr)
     co_return MakeError(ErrorCode::kNotFound, "the space has no node {:?}", request.node_name);
-  const SetNodeStateRequest change{node, entry->incarnation, NodeState::kDraining};
+  const SetNodeStateRequest change{node, entry->incarnation, NodeState::kDraining,
+                                   request.allows_capacity_loss};
   const StopProcessRequest stop{entry->process};
   ROSTRUM_CO_RETURN_IF_ERROR(co_await ChangeNodeState(context, change, deadline));
   while (context.view.map().IsLive(node, change.incarnation)) {

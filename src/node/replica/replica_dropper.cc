@@ -4,11 +4,12 @@
 
 namespace rostrum {
 
-ReplicaDropper::ReplicaDropper(Rpc& rpc, ClusterView& view, ReplicaClaims& claims,
+ReplicaDropper::ReplicaDropper(Rpc& rpc, ClusterView& view, Store& store, ReplicaClaims& claims,
                                ReplicaOfferer& offerer)
     : loop_(rpc.loop()),
       rpc_(rpc),
       view_(view),
+      store_(store),
       claims_(claims),
       offerer_(offerer),
       handlers_(rpc.dispatcher()) {
@@ -24,7 +25,10 @@ Task<Result<DropReplicasReply>> ReplicaDropper::HandleDropReplicas(DropReplicasR
   for (const DroppedReplica& drop : request.replicas) {
     // A recovered log may hold a drop that never committed. The copy is offered again instead.
     if (drop.replica.incarnation != incarnation) continue;
-    if (claims_.Find(drop.object, drop.replica) == nullptr) continue;
+    const HeldReplica* replica = claims_.Find(drop.object, drop.replica);
+    if (replica == nullptr) continue;
+    if (replica->version != 0)
+      store_.RecordDrop(*replica->copy, !request.live_objects.contains(drop.object));
     if (const auto sole = request.sole_replicas.find(drop.object);
         sole != request.sole_replicas.end()) {
       drops_by_target[{sole->second.node, sole->second.incarnation}].push_back(drop);

@@ -12,7 +12,8 @@ namespace rostrum {
 // Otherwise it keeps its copy, and offers it again (I18).
 class ReplicaDropper {
  public:
-  ReplicaDropper(Rpc& rpc, ClusterView& view, ReplicaClaims& claims, ReplicaOfferer& offerer);
+  ReplicaDropper(Rpc& rpc, ClusterView& view, Store& store, ReplicaClaims& claims,
+                 ReplicaOfferer& offerer);
 
   bool HasDeferredOffers() const { return deferred_offers_.GetTaskCount() > 0; }
 
@@ -27,6 +28,7 @@ class ReplicaDropper {
   EventLoop& loop_;
   Rpc& rpc_;
   ClusterView& view_;
+  Store& store_;
   ReplicaClaims& claims_;
   ReplicaOfferer& offerer_;
   TaskGroup deferred_offers_;

@@ -37,7 +37,7 @@ class ReplicaService final : public ReplicaHolder {
         receiver_(rpc, view, store, transfer, claims_, verifier_, relocator_, rebalancer_,
                   inline_counters),
         flusher_(rpc, view, store, claims_),
-        dropper_(rpc, view, claims_, offerer_),
+        dropper_(rpc, view, store, claims_, offerer_),
         handlers_(rpc.dispatcher()) {
     handlers_.Register(this, &ReplicaService::HandleReplicateVersion);
     handlers_.Register(this, &ReplicaService::HandleGetRepairProgress);

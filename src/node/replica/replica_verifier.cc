@@ -34,15 +34,14 @@ ReplicaVerifier::ReplicaVerifier(EventLoop& loop, ClusterView& view, LeaderClien
 
 ReplicaVerifier::~ReplicaVerifier() { store_.SetReadErrorHandler(nullptr); }
 
-Future<Status> ReplicaVerifier::VerifyCopy(ObjectId object) {
+Future<Status> ReplicaVerifier::VerifyCopy(ObjectId object, VerificationScope scope) {
   const auto [entry, is_new] = verifications_.try_emplace(object, loop_);
   Future<Status> result = entry->second;
-  if (is_new) tasks_.Spawn(RunVerification(object));
+  if (is_new) tasks_.Spawn(RunVerification(object, scope));
   return result;
 }
 
-Task<> ReplicaVerifier::RunVerification(ObjectId object) {
-  const VerificationScope scope;
+Task<> ReplicaVerifier::RunVerification(ObjectId object, VerificationScope scope) {
   const Status status = co_await AssessCopy(object, scope);
   verifications_.extract(object).mapped().SetValue(status);
 }
@@ -116,7 +115,8 @@ Task<Result<ReplicaClaim>> ReplicaVerifier::ClaimCopy(std::shared_ptr<Copy> copy
   const ObjectId object = copy->GetDescriptor().id;
   const HeldReplica* earlier = claims_.Find(object);
   if (earlier != nullptr && !claims_.IsCurrent(*earlier)) {
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitValue(VerifyCopy(object)));
+    const VerificationScope scope{.accepts_scan = true};
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitValue(VerifyCopy(object, scope)));
   }
   if (store_.FindCopy(object) != copy)
     co_return Status(ErrorCode::kNotFound, "the copy was removed");

@@ -20,7 +20,7 @@ class ReplicaVerifier {
   // replica's condition is updated.
   Task<Status> AssessCopy(ObjectId object, VerificationScope scope);
   // AssessCopy for the data. Concurrent calls share one check.
-  Future<Status> VerifyCopy(ObjectId object);
+  Future<Status> VerifyCopy(ObjectId object, VerificationScope scope = {});
 
   // Returns a current claim, with at least `durability`, on a complete copy that is not cache. Even
   // if it fails or is cancelled, the copy may be claimed, and needs a commit or ResolveClaim.
@@ -46,7 +46,7 @@ class ReplicaVerifier {
     return listed_incarnation_ != view_.local_incarnation() || renewal_.GetTaskCount() > 0 ||
            !claims_.CanClaim();
   }
-  Task<> RunVerification(ObjectId object);
+  Task<> RunVerification(ObjectId object, VerificationScope scope);
   void DeleteBadCopy(const ObjectDescriptor& object, const Status& error);
   Task<> ReportBadReplica(ReportBadReplicaRequest request);
   Task<> RecoverCopies();

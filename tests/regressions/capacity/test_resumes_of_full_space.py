@@ -1,18 +1,9 @@
 """A full space that is resumed again and again keeps the capacity for its repair."""
 
-import pytest
-
 from payloads import KIB, put_until_backpressure
 from restarts import resume_space, stop_space
 
 
-class LimitExceededError(Exception):
-    pass
-
-
-@pytest.mark.xfail(
-    reason="each restart renews the next stage's reserve", raises=LimitExceededError, strict=True
-)
 def test_puts_stay_within_the_limit(start_cluster):
     cluster = start_cluster(3, ram="16MiB", disk="32MiB")
     cluster.connect().create_stream("task", until_consumed=["analysis"])
@@ -23,5 +14,4 @@ def test_puts_stay_within_the_limit(start_cluster):
         with cluster.connect("n0") as client:
             put_until_backpressure(client, f"task/{job}-{{}}", 128 * KIB)
     for node in cluster.get_status()["nodes"]:
-        if node["replica_bytes"] > node["replica_limit_bytes"] * 16 / 15:
-            raise LimitExceededError(node)
+        assert node["replica_bytes"] <= node["replica_limit_bytes"] * 16 / 15

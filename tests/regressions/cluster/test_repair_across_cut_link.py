@@ -17,7 +17,7 @@ def test_repair_finishes(create_cluster, shape_network):
     client = network.connect(holder)
     client.create_stream("model", tolerated_failures=0)
     assert cluster.get_holders(client.put("model", bytes(40_000_000))) == [holder]
-    cluster.run_cli("drain", spare_node.name)
+    cluster.run_cli("drain", spare_node.name, "--allow-capacity-loss")
     status = cluster.wait_for_status(lambda status: status["shards"][0]["leader"])
     block_both_directions(network, [cluster.get_node(status["shards"][0]["leader"])], [target])
     client.update_stream("model", tolerated_failures=1, timeout=30)

@@ -39,7 +39,7 @@ def test_holder_of_the_first_regeneration_restores_the_version(start_cluster):
     holders = [cluster.add_node(**LARGE_NODE_OPTIONS) for _ in range(2)]
     spare_node = cluster.add_node(**LARGE_NODE_OPTIONS)  # A put needs three such nodes.
     output = put_with_lineage(cluster, holders[0].connect())
-    cluster.run_cli("drain", spare_node.name)
+    cluster.run_cli("drain", spare_node.name, "--allow-capacity-loss")
 
     def wait_for_regeneration():
         cluster.wait_until(

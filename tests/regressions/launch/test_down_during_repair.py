@@ -9,7 +9,7 @@ def check_down_succeeds(cluster, has_silent_node):
     spare_node = cluster.start().add_node()  # A put needs three nodes with capacity for it.
     with cluster.connect("n0") as client:
         put_payload(client, "data/0", 1, 24 * MIB)
-        cluster.run_cli("drain", spare_node.name)
+        cluster.run_cli("drain", spare_node.name, "--allow-capacity-loss")
         assert set(cluster.get_holders(client.stat("data/0"))) == set(cluster.nodes[:2])
     cluster.nodes[1].kill()
     cluster.nodes[1].wait_for_state("dead")

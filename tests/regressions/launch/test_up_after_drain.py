@@ -30,7 +30,7 @@ def test_drain_does_not_mark_a_restarted_node_as_removed(start_cluster):
     spare_nodes = [cluster.add_node(ram="128MB") for _ in range(2)]  # Only for the put.
     node.connect().put("large/0", bytes(48 << 20))
     for spare_node in spare_nodes:
-        cluster.run_cli("drain", spare_node.name)
+        cluster.run_cli("drain", spare_node.name, "--allow-capacity-loss")
     drain = spawn_process([EXECUTABLE, "drain", f"--space={cluster.space}", "--node=n0", "n4"])
     cluster.wait_until(lambda: node.get_status()["draining"])
     drain.send_signal(signal.SIGSTOP)

@@ -191,7 +191,7 @@ def delete_shared_inputs(start_cluster, drains_spare_nodes=False):
                 clients[0].retire(info.name, info.version)
     assert any(info.protection == "lineage" for info in infos)
     for node in spare_nodes:
-        cluster.run_cli("drain", node.name)
+        cluster.run_cli("drain", node.name, "--allow-capacity-loss")
     clients[0].delete_stream("snapshot")
     return cluster, clients[0], infos
 

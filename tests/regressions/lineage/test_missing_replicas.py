@@ -269,14 +269,13 @@ def test_second_recipe_regenerates_after_the_workers_have_restarted(start_cluste
     clients[0].get("other", timeout=5)
 
 
-@pytest.mark.xfail(reason="each node counts the same free disk space", strict=False)
 def test_outputs_on_one_filesystem_take_replicas(create_cluster):
     cluster = create_cluster(3, rack_count=3, ram="16MiB", disk="1GB", worker_timeout="5s")
     with mount_ext4(cluster.directory / "data", "400M"):
         _, clients, source = start_space(lambda *_arguments, **_options: cluster.start())
         fill_space(clients, source, ["field"], MIB)
         close_workers(clients)
-        cluster.wait_for_status(is_replicated, timeout=5)
+        cluster.wait_for_status(is_replicated)
 
 
 def test_holder_counts_missing_replicas_across_a_restart_until_they_exist(start_cluster):

@@ -1,5 +1,5 @@
 // Scripted versions of failures that random seeds reach too rarely for a quick test run.
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "simulation/system/invariant_checker.h"
@@ -88,7 +88,6 @@ TEST(RegressionTest, RepairIsPendingUntilAnExpiredLossVerdictIsRenewed) {
   EXPECT_EQ(loop.RunTask(client.GetObject("memory/0", 1)).code(), ErrorCode::kLost);
 }
 
-// A known issue: `drain` is accepted although it lowers the usable capacity below the live bytes.
 TEST(RegressionTest, DrainOfTheOnlyLargeNodeOfARackLeavesCapacityForAPut) {
   constexpr Version kVersionCount = 8;
   SimulatedLoop loop;
@@ -108,13 +107,17 @@ TEST(RegressionTest, DrainOfTheOnlyLargeNodeOfARackLeavesCapacityForAPut) {
   SimulatedSession session(loop, survivor);
   session::DrainRequest drain{drained.contact.name};
   drain.timeout = seconds(30);
+  const Status refusal = loop.RunTask(session.Call(drain, drain.timeout)).status();
+  EXPECT_EQ(refusal.code(), ErrorCode::kInvalidArgument);
+  EXPECT_THAT(refusal.message(), testing::HasSubstr("would lower the usable capacity"));
+  loop.RunFor(seconds(30));
+  EXPECT_TRUE(loop.RunTask(client.PutObject("memory/1", 10)).ok());
+
+  drain.allows_capacity_loss = true;
   ASSERT_TRUE(loop.RunTask(session.Call(drain, drain.timeout)).ok());
   loop.RunFor(seconds(30));
-
-  const Status status = loop.RunTask(client.PutObject("memory/0", 10));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status.message(),
-                          "the failure domain of node \"n3\" limits the space");
-
+  EXPECT_THAT(loop.RunTask(client.PutObject("memory/0", 10)).message(),
+              testing::HasSubstr("the failure domain of node \"n3\" limits the space"));
   for (Version version = 1; version <= kVersionCount; ++version) {
     EXPECT_TRUE(loop.RunTask(client.GetObject("memory/0", version)).ok());
   }

@@ -65,6 +65,29 @@ TEST(UsableCapacityTest, DescriptionNamesTheResourceThatIsUnequal) {
                   .ends_with("10 copies (--max-copies)"));
 }
 
+TEST(UsableCapacityTest, NodesDivideTheFilesystemThatTheyShare) {
+  ClusterMap map = MakeMapOfRacks({{300}, {100}, {100}, {100}, {100}});
+  for (auto& [node, entry] : map.nodes) entry.capacity.filesystem_id = 7;
+  map.nodes[NodeId{2}].contact.host = "other";
+  map.nodes[NodeId{3}].capacity.filesystem_id = 8;
+  map.nodes[NodeId{1}].state = map.nodes[NodeId{4}].state = NodeState::kDead;
+  map.nodes[NodeId{4}].was_drained = true;
+  EXPECT_DOUBLE_EQ(GetUsableShares(map, NodeId{0}).filesystem, 0.75);
+  EXPECT_DOUBLE_EQ(GetUsableShares(map, NodeId{2}).filesystem, 1);
+  EXPECT_DOUBLE_EQ(GetUsableShares(map, NodeId{3}).filesystem, 1);
+}
+
+TEST(UsableCapacityTest, SpaceLimitOmitsTheDrainingNodes) {
+  const std::vector<uint64_t> rack{kLargeBytes, kSmallBytes};
+  ClusterMap map = MakeMapOfRacks({rack, rack, rack, rack});
+  constexpr double kShare = 15.0 / 16 * 2 / 3;
+  EXPECT_NEAR(ComputeSpaceLimitBytes(map, std::nullopt), 4 * kShare * (kLargeBytes + kSmallBytes),
+              1);
+  EXPECT_GT(ComputeSpaceLimitBytes(map, NodeId{0}), kLargeBytes);
+  map.nodes[NodeId{2}].state = NodeState::kDraining;
+  EXPECT_NEAR(ComputeSpaceLimitBytes(map, NodeId{0}), 4 * kShare * kSmallBytes, 1);
+}
+
 TEST(UsableCapacityTest, EqualSurvivorsKeepTheCapacityForTheNextRepair) {
   const std::vector<uint64_t> rack{kLargeBytes};
   ClusterMap map = MakeMapOfRacks({rack, rack, rack, rack, rack});

@@ -91,9 +91,8 @@ class ModelSpace {
     size_t rack = 0;
     uint64_t limit = kNodeCapacity;
     uint64_t used = 0;
-    uint64_t repaired_total = 0;
     std::map<int, uint64_t> stream_bytes;
-    ExcessTracker excess;
+    ReserveUsage reserve;
   };
 
   struct ModelVersion {
@@ -112,16 +111,15 @@ class ModelSpace {
     }
   }
 
-  static bool Admits(ModelNode& node, int stream, const ResourceRequest& request) {
+  static ResourceState GetState(ModelNode& node, int stream) {
     ResourceState state{.limit = node.limit,
                         .used = node.used,
-                        .excess = node.excess.UpdateExcess(node.limit, node.used,
-                                                           node.repaired_total, node.limit / 9),
                         .free = kNodeCapacity - node.used,
                         .stream_used = node.stream_bytes[stream]};
+    state.excess = node.reserve.GetExcess(state, node.limit / 9);
     for (const auto& [other, byte_count] : node.stream_bytes)
       state.peer_used += std::min(byte_count, state.stream_used);
-    return IsAdmitted(request, state);
+    return state;
   }
 
   bool AddReplicas(ModelVersion& version, const ResourceRequest& request) {
@@ -132,12 +130,13 @@ class ModelSpace {
       ModelNode& node = nodes_[index];
       if (version.holders.size() > tolerated_failures_ || !IsUp(node) ||
           std::ranges::count(version.holders, node.rack, &ModelNode::rack) > 0 ||
-          !Admits(node, version.stream, request)) {
+          !IsAdmitted(request, GetState(node, version.stream))) {
         continue;
       }
+      if (IsPutPurpose(request.purpose))
+        node.reserve.RecordPut(GetState(node, version.stream), version.size);
       node.used += version.size;
       node.stream_bytes[version.stream] += version.size;
-      if (request.purpose == CopyPurpose::kRepair) node.repaired_total += version.size;
       version.holders.push_back(&node);
     }
     return version.holders.size() > tolerated_failures_;
@@ -146,6 +145,7 @@ class ModelSpace {
   static void RemoveReplicas(const ModelVersion& version) {
     for (ModelNode* node : version.holders) {
       node->used -= version.size;
+      node->reserve.RecordRelease(version.size);
       node->stream_bytes[version.stream] -= version.size;
     }
   }
@@ -222,6 +222,25 @@ TEST(CapacityModelTest, SingleNodeHoldsEveryVersionAfterALargerRackFails) {
     EXPECT_EQ(space.FailAndRepair({rack}), 0);
     EXPECT_TRUE(space.DrainStream(0, 1000));
   }
+}
+
+TEST(CapacityModelTest, OnlyAReleaseRenewsTheReserve) {
+  constexpr uint64_t kFullReserve = 100;
+  ReserveUsage reserve;
+  EXPECT_FALSE(reserve.RecordPut({.limit = 900, .used = 600}, 75));
+  EXPECT_TRUE(reserve.RecordPut({.limit = 900, .used = 800}, 60));
+  const auto get_remainder = [&](uint64_t limit, uint64_t used) {
+    return limit - (used - reserve.GetExcess({.limit = limit, .used = used}, kFullReserve));
+  };
+  EXPECT_EQ(get_remainder(900, 860), 40);
+  EXPECT_EQ(get_remainder(900, 1200), 40) << "after a repair";
+  EXPECT_EQ(get_remainder(600, 1200), 40) << "with a lower limit";
+  EXPECT_EQ(get_remainder(3600, 4000), kFullReserve) << "with a higher limit";
+  reserve.RecordRelease(30);
+  EXPECT_EQ(get_remainder(900, 1170), 70);
+  reserve.RecordRelease(300);
+  EXPECT_EQ(get_remainder(900, 870), kFullReserve);
+  EXPECT_EQ(reserve, ReserveUsage());
 }
 
 TEST(CapacityModelTest, AnyFullSpaceIsRepairedAfterAnyToleratedFailure) {

@@ -318,6 +318,27 @@ TEST_F(DiskFaultTest, RecoveryRemovesFilesWithoutAnIntactHeader) {
   EXPECT_TRUE(disk_.files.empty());
 }
 
+TEST_F(DiskFaultTest, ScanVerifiesTheIntactBlocksOfPackFilesOnce) {
+  const ObjectList objects = PutObjects(40 * kKiB, 6);
+  for (const ObjectDescriptor& object : objects) ASSERT_TRUE(SyncObject(object).ok());
+  disk_.files.begin()->second.contents[20 * kKiB] ^= std::byte{1};
+  ASSERT_EQ(RestartAndRecover(), objects.size());
+  const auto verify_object = [&](const ObjectDescriptor& object) {
+    return loop_.RunTask(store_->VerifyCopy(FindCopy(object), {.accepts_scan = true}));
+  };
+  EXPECT_EQ(verify_object(objects[0]).code(), ErrorCode::kCorruption);
+  disk_.conditions.fails_reads = true;
+  for (size_t index = 1; index < objects.size(); ++index)
+    EXPECT_TRUE(verify_object(objects[index]).ok());
+  EXPECT_EQ(verify_object(objects[1]).code(), ErrorCode::kIoError);
+}
+
+TEST_F(DiskFaultTest, StoreStartsWithADamagedReserveUsage) {
+  disk_.reserve_usage = Bytes(20, std::byte{3});
+  RestartStore();
+  EXPECT_TRUE(PutObject(kMiB).ok());
+}
+
 TEST_F(DiskFaultTest, RecoveryKeepsFilesThatItCannotRead) {
   const ObjectDescriptor object = *PutObject(9 * kMiB);
   disk_.conditions.fails_reads = true;
