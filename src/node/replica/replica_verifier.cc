@@ -34,10 +34,10 @@ ReplicaVerifier::ReplicaVerifier(EventLoop& loop, ClusterView& view, LeaderClien
 
 ReplicaVerifier::~ReplicaVerifier() { store_.SetReadErrorHandler(nullptr); }
 
-Future<Status> ReplicaVerifier::VerifyCopy(ObjectId object, VerificationScope scope) {
+Future<Status> ReplicaVerifier::VerifyCopy(ObjectId object, bool accepts_scan) {
   const auto [entry, is_new] = verifications_.try_emplace(object, loop_);
   Future<Status> result = entry->second;
-  if (is_new) tasks_.Spawn(RunVerification(object, scope));
+  if (is_new) tasks_.Spawn(RunVerification(object, {.accepts_scan = accepts_scan}));
   return result;
 }
 
@@ -115,8 +115,7 @@ Task<Result<ReplicaClaim>> ReplicaVerifier::ClaimCopy(std::shared_ptr<Copy> copy
   const ObjectId object = copy->GetDescriptor().id;
   const HeldReplica* earlier = claims_.Find(object);
   if (earlier != nullptr && !claims_.IsCurrent(*earlier)) {
-    const VerificationScope scope{.accepts_scan = true};
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitValue(VerifyCopy(object, scope)));
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitValue(VerifyCopy(object, /*accepts_scan=*/true)));
   }
   if (store_.FindCopy(object) != copy)
     co_return Status(ErrorCode::kNotFound, "the copy was removed");

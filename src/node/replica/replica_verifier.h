@@ -19,8 +19,8 @@ class ReplicaVerifier {
   // Runs Store::VerifyCopy and acts on its result. A copy that is corrupt in RAM is deleted, and a
   // replica's condition is updated.
   Task<Status> AssessCopy(ObjectId object, VerificationScope scope);
-  // AssessCopy for the data. Concurrent calls share one check.
-  Future<Status> VerifyCopy(ObjectId object, VerificationScope scope = {});
+  // AssessCopy for the data. Concurrent calls share one check. See VerificationScope.
+  Future<Status> VerifyCopy(ObjectId object, bool accepts_scan = false);
 
   // Returns a current claim, with at least `durability`, on a complete copy that is not cache. Even
   // if it fails or is cancelled, the copy may be claimed, and needs a commit or ResolveClaim.
