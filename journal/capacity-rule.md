@@ -99,8 +99,11 @@ above three quarters of the limit, so other spaces write nothing. `ReserveTest` 
 
 The dynamic thresholds stay. A fixed pool of an eighth, which each stream may half fill, needs the same stored level, and two more rules for runs and for objects that are large for their node.
 
-What remains: if nodes in *f* + 1 domains join or return empty while the others are above their limits, puts compete with rebalancing for them. The space is then as full as after
-the removal of those nodes, and `status` shows it. Only a space-wide count would prevent that, which every put near the limit would have to fetch from all shards.
+That was not enough for rolling kills, which still took a space of three nodes to 103% of its limits in six rounds. Repair left one node far above its limit and two at
+three quarters, where rebalancing stopped, and puts then filled those two. A node above its limit now fills the others up to theirs.
+
+What remains: if nodes in *f* + 1 domains join or return empty before that has finished, puts compete with it for them. `status` then shows over 100% of the usable capacity.
+Only a space-wide count would prevent that, which every put near the limit would have to fetch from all shards.
 
 ## Shared filesystems
 

@@ -106,6 +106,7 @@ enum class MoveReason : uint8_t {
   kRepair,       // The move frees capacity for one.
   kOverflow,     // The target declines unless its own spill keeps up.
   kRebalancing,  // The target declines unless it stays well below its limit.
+  kExcess,  // The source is above its limit. The target declines unless it stays within its own.
 };
 
 // Has the node copy a committed version in the background and offer the copy to its shard. The

@@ -61,6 +61,11 @@ bool IsAdmitted(const ResourceRequest& request, const ResourceState& state) {
   if (request.purpose == CopyPurpose::kRestore) {
     return request.size <= state.free && state.used + request.size <= state.limit;
   }
+  if (request.purpose == CopyPurpose::kExcess) {
+    // Puts would otherwise take this capacity, although the space as a whole is full.
+    return state.used + request.size <= state.limit &&
+           request.size + GetRepairReserve(request, state) <= state.free;
+  }
   if (request.purpose == CopyPurpose::kRebalancing) {
     return static_cast<double>(state.used + request.size) <=
                kRebalancedShare * static_cast<double>(state.limit) &&

@@ -10,7 +10,7 @@ namespace {
 // Such copies can arrive faster than spill writes them, and nobody waits for a single one.
 bool ArrivesInBulk(CopyPurpose purpose) {
   return IsRepairPurpose(purpose) || purpose == CopyPurpose::kRestore ||
-         purpose == CopyPurpose::kRebalancing;
+         purpose == CopyPurpose::kRebalancing || purpose == CopyPurpose::kExcess;
 }
 
 }  // namespace

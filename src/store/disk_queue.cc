@@ -40,9 +40,25 @@ void DiskQueue::CancelSpill(ObjectId object) {
   });
 }
 
+// Two chunks in flight keep a device busy, and more only help one that is fast enough to have no
+// queue. See journal/spill-pacing.md.
+uint64_t DiskQueue::GetMaxRunningBytes(const Lane& lane) const {
+  constexpr uint64_t kSharedBytes = 2 * kMaxChunkBytes;
+  constexpr Duration kMaxDeviceLatency = std::chrono::milliseconds(2);
+  constexpr Duration kLogIdleTime = std::chrono::seconds(1);
+  const Lane& reads = lanes_[ToInteger(IoClass::kRead)];
+  const Lane& writes = lanes_[ToInteger(IoClass::kWrite)];
+  if ((&lane != &reads && &lane != &writes) || !IsPaced() || device_latency_ <= kMaxDeviceLatency ||
+      loop_.HasPassed(log_write_time_.load(std::memory_order_relaxed) + kLogIdleTime)) {
+    return lane.max_running_bytes;
+  }
+  const Lane& other = &lane == &reads ? writes : reads;
+  return kSharedBytes - std::min(other.running_bytes, kSharedBytes / 2);
+}
+
 void DiskQueue::StartJobs(Lane& lane) {
   while (!lane.waiting.empty() && lane.running.size() < lane.max_running_count &&
-         lane.running_bytes < lane.max_running_bytes) {
+         lane.running_bytes < GetMaxRunningBytes(lane)) {
     const auto request = lane.waiting.begin();
     if (request->job.io_class == IoClass::kWrite && !AdmitWrite(lane)) return;
     lane.running.splice(lane.running.end(), lane.waiting, request);
@@ -120,6 +136,7 @@ void DiskQueue::FinishJob(Lane& lane, std::list<Request>::iterator request, cons
   lane.running_bytes -= request->job.byte_count;
   lane.last_finish_time = loop_.GetTime();
   if (on_done) RecordLatency(lane.last_finish_time - request->submit_time);
+  if (request->job.byte_count > 0) device_latency_ = lane.last_finish_time - request->start_time;
   if (request->job.io_class == IoClass::kWrite) {
     pacer_.RecordWrite(request->job.byte_count, request->start_time);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <functional>
 #include <list>
 #include <memory>
@@ -52,6 +53,10 @@ class DiskQueue {
   // For a flush. The pacer would take a disk with a high latency for a rate-limited one, and slow
   // it further with small writes.
   void set_is_pacing_suspended(bool is_suspended) { is_pacing_suspended_ = is_suspended; }
+
+  // While the consensus log is in use, reads and writes together keep the device's queue short,
+  // because each sync of the log waits for that queue. Thread-safe.
+  void RecordLogWrite(TimePoint time) { log_write_time_.store(time, std::memory_order_relaxed); }
 
   // Larger spill writes are to be split.
   uint64_t GetSpillWriteSize() const {
@@ -108,6 +113,7 @@ class DiskQueue {
   Duration GetFailoverTimeout(uint64_t object_size) const;
   TimePoint GetFailoverTime(IoClass io_class, TimePoint start_time, uint64_t object_size) const;
   void RecordLatency(Duration latency);
+  uint64_t GetMaxRunningBytes(const Lane& lane) const;
   void StartJobs(Lane& lane);
   bool AdmitWrite(const Lane& lane);
   void RefreshWriteLimit();
@@ -123,6 +129,8 @@ class DiskQueue {
   size_t stalled_job_count_ = 0;
   Duration max_latency_{};  // Of the recent jobs.
   TimePoint max_latency_expiry_time_;
+  std::atomic<TimePoint> log_write_time_ = TimePoint::min();
+  Duration device_latency_{};  // Of the last read or write, without its wait in this queue.
   WritePacer pacer_;
   bool is_pacing_suspended_ = false;
   TimePoint next_limit_refresh_time_;

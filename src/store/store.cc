@@ -302,7 +302,10 @@ class TieredStore final : public Store {
 
   std::string DescribeUnreadableFiles() const override { return disk_.DescribeUnreadableFiles(); }
 
-  void DeferSpill(TimePoint time) override { spiller_.RecordCommitActivity(time); }
+  void DeferSpill(TimePoint time) override {
+    spiller_.RecordCommitActivity(time);
+    queue_.RecordLogWrite(time);
+  }
 
   bool ShouldForward(const ObjectDescriptor& object) override {
     return may_overflow_ && object.size <= arena_->GetCapacity() / 2 &&

@@ -32,6 +32,7 @@ enum class CopyPurpose : uint8_t {
   kConversion,           // A further replica of a version that its lineage still protects.
   kOverflow,             // A replica that another node has no RAM for.
   kRebalancing,          // A replica from a node that is full.
+  kExcess,               // A replica from a node that is above its limit.
   kRead,                 // Cache for a waiting reader.
   kPrefetch,             // Cache for a reader that has not asked yet.
 };
@@ -223,7 +224,7 @@ class Store {
   virtual std::string DescribeUnreadableFiles() const = 0;
 
   // Reports a write to the consensus log at `time`. Spill pauses for the burst of commits that it
-  // is part of. Thread-safe.
+  // is part of, and the disk's queue is kept short. Thread-safe.
   virtual void DeferSpill(TimePoint time) = 0;
 
   // True if the object would go straight to disk here, but could be in RAM on another node. It

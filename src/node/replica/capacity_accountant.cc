@@ -31,6 +31,7 @@ CopyOptions CapacityAccountant::GetCopyOptions(const ReplicateVersionRequest& re
   CopyOptions options(request.is_conversion ? CopyPurpose::kConversion : CopyPurpose::kRepair);
   if (request.move_reason == MoveReason::kOverflow) options.purpose = CopyPurpose::kOverflow;
   if (request.move_reason == MoveReason::kRebalancing) options.purpose = CopyPurpose::kRebalancing;
+  if (request.move_reason == MoveReason::kExcess) options.purpose = CopyPurpose::kExcess;
   if (request.record.relies_on_lineage && !AddsReplica(request)) {
     options.missing_replica_count =
         SubtractSaturating(view_.map().GetProtection(request.record.object.name).replica_count,

@@ -89,7 +89,9 @@ Task<Status> ReplicaOverflow::MoveReplica(const Copy& copy, MoveReason reason) {
   // Once every peer has declined, the placer looks beyond the peer set.
   const ReplicaPlacer::NodeFilter is_allowed = [&](NodeId node, DomainId domain) {
     const auto exclusion = excluded_until_.find(node);
+    // A move that only evens the load must not leave the version in fewer racks.
     return !covered_domains.contains(domain) &&
+           (reason != MoveReason::kRebalancing || placer_.IsInPreferredRack(node, other_holders)) &&
            (exclusion == excluded_until_.end() || loop_.HasPassed(exclusion->second));
   };
   ReplicateVersionRequest request{*record, view_.map().GetProtection(object.name).durability,

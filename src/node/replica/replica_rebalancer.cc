@@ -24,14 +24,20 @@ void ReplicaRebalancer::HandleRefusedPut() {
     pass_.Spawn(RunPass());
 }
 
-// A node above its limit does not wait for a put, because its excess takes long to move.
+// A node above its limit does not wait for a put, because its excess takes long to move. A repair
+// can take it there long after the map has changed.
 Task<> ReplicaRebalancer::FollowMap() {
   for (Epoch epoch{};;) {
-    while (view_.map().epoch == epoch) co_await view_.WaitForChange();
-    epoch = view_.map().epoch;
-    // A node that has joined has to scan its disk, and the shards to repair what it lacks.
-    co_await Sleep(loop_, view_.settings().failure_timeout);
-    retry_time_ = {};
+    const Duration failure_timeout = view_.settings().failure_timeout;
+    const TimePoint check_time =
+        loop_.MakeDeadline(tunables_.retry_failure_timeout_count * failure_timeout);
+    while (view_.map().epoch == epoch && !loop_.HasPassed(check_time))
+      co_await view_.WaitForChange(check_time);
+    if (std::exchange(epoch, view_.map().epoch) != view_.map().epoch) {
+      // A node that has joined has to scan its disk, and the shards to repair what it lacks.
+      co_await Sleep(loop_, failure_timeout);
+      retry_time_ = {};
+    }
     if (ExceedsShare(1)) HandleRefusedPut();
   }
 }
@@ -64,7 +70,8 @@ Task<Status> ReplicaRebalancer::MoveReplicas() {
       continue;
     }
     const std::shared_ptr<Copy> copy = replica->copy;
-    const Status status = co_await overflow_.MoveReplica(*copy, MoveReason::kRebalancing);
+    const MoveReason reason = ExceedsShare(1) ? MoveReason::kExcess : MoveReason::kRebalancing;
+    const Status status = co_await overflow_.MoveReplica(*copy, reason);
     failure_count_ = status.ok() ? 0 : failure_count_ + 1;
     if (!status.ok()) co_await Sleep(loop_, overflow_.GetExclusionTime());
   }

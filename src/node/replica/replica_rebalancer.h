@@ -10,7 +10,7 @@ struct RebalancingTunables {
   size_t max_move_count = 4;  // At a time.
   // After this many failed moves in a row, no other node seems to have capacity.
   size_t max_failure_count = 16;
-  // The next attempt then waits for a change of the map, or for a refusal and this many timeouts.
+  // The next attempt then waits for a change of the map, or for this many timeouts.
   int retry_failure_timeout_count = 4;
 
   bool IsValid() const {
@@ -21,6 +21,7 @@ struct RebalancingTunables {
 // Moves replicas from a full node to nodes that are well below their limits. Repair fills the
 // survivors of a failure, and a put needs capacity in several domains. So a domain that returned
 // empty would otherwise stay empty, and the space would refuse puts below its usable capacity.
+// A node that is above its limit fills others up to theirs, or puts would exceed that capacity.
 class ReplicaRebalancer {
  public:
   ReplicaRebalancer(EventLoop& loop, ClusterView& view, Store& store, ReplicaClaims& claims,

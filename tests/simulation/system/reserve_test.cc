@@ -69,7 +69,7 @@ TEST_P(ReserveTest, RestartsLeaveTheCapacityForRepairAndForTheNextStage) {
     ASSERT_TRUE(loop_.RunTask(session.Call(request, request.timeout)).ok());
   }
   ASSERT_GT(FillSpace(), 50);
-  for (int round = 0; round < 6; ++round) {
+  for (int round = 0; round < 8; ++round) {
     RestartNodes();
     FillSpace();
   }
