@@ -1,4 +1,4 @@
-// Messages with which a shard's leader compares the targets of one repair.
+// Messages with which a shard's leader finds slow repairs, and compares the targets of one.
 #pragma once
 
 #include <cstdint>
@@ -14,6 +14,12 @@ struct GetRepairProgressRequest {
   using Reply = uint64_t;
 
   ObjectId object;
+};
+
+// Returns how many object bytes the node has sent for any purpose, since its process started.
+struct GetSentBytesRequest {
+  static constexpr MessageType kType{Plane::kData, "GetSentBytes"};
+  using Reply = uint64_t;
 };
 
 // Fails the ReplicateVersionRequests that are still fetching `object`, with kCancelled. A complete

@@ -13,6 +13,7 @@ class FixedRepairWindow {
  public:
   bool IsFull() const { return active_cost_ >= kWindowCost; }
   void StartTransfer(uint64_t size) { active_cost_ += GetCost(size); }
+  void Widen() {}
   void FinishTransfer(uint64_t size, Duration /*transfer_time*/) { active_cost_ -= GetCost(size); }
 
  private:

@@ -41,7 +41,7 @@ Task<std::optional<double>> RepairRace::EstimateRemainingSeconds() {
       static_cast<double>(size_ - last_progress_.received_bytes) / static_cast<double>(added_bytes);
 }
 
-Task<> RepairRace::CancelSlowerAttempt() {
+Task<> RepairRace::CancelSlowerAttempt(double min_bytes_per_second) {
   const uint64_t head_start_bytes = last_progress_.received_bytes;
   while (targets_.size() > 1) {
     const NodeId first = targets_.front();
@@ -50,12 +50,18 @@ Task<> RepairRace::CancelSlowerAttempt() {
     const Result<uint64_t> second_bytes = co_await FetchReceivedBytes(second);
     const Result<uint64_t> first_bytes = co_await FetchReceivedBytes(first);
     if (!first_bytes.ok() || !second_bytes.ok() || targets_.size() < 2) continue;
+    const uint64_t first_added_bytes = SubtractSaturating(*first_bytes, head_start_bytes);
+    const double seconds = ToSeconds(rpc_.loop().GetTime() - last_progress_.time);
+    if (static_cast<double>(*second_bytes + chunk_size_) < min_bytes_per_second * seconds &&
+        *second_bytes <= 2 * first_added_bytes + chunk_size_) {
+      CancelAttempt(second);
+      break;
+    }
     // Progress counts whole chunks, so one chunk of each does not show which is faster.
     if (*second_bytes <= chunk_size_ && *first_bytes <= head_start_bytes + chunk_size_) continue;
     // The attempt that has received the larger fraction of what it lacked will finish first.
     const double first_fraction =
-        static_cast<double>(SubtractSaturating(*first_bytes, head_start_bytes)) /
-        static_cast<double>(size_ - head_start_bytes);
+        static_cast<double>(first_added_bytes) / static_cast<double>(size_ - head_start_bytes);
     const double second_fraction = static_cast<double>(*second_bytes) / static_cast<double>(size_);
     if (*second_bytes > *first_bytes) {
       CancelAttempt(first);

@@ -29,9 +29,12 @@ class RepairRace {
   // found any. Returns nothing until then.
   Task<std::optional<double>> EstimateRemainingSeconds();
   // Returns once at most one attempt is left. The second attempt must have started right after a
-  // call of EstimateRemainingSeconds.
-  Task<> CancelSlowerAttempt();
+  // call of EstimateRemainingSeconds. Below `min_bytes_per_second` it is cancelled without waiting
+  // for further chunks, unless it is clearly faster than the first.
+  Task<> CancelSlowerAttempt(double min_bytes_per_second);
 
+  // True once EstimateRemainingSeconds has a sample from which to extrapolate.
+  bool HasProgress() const { return first_progress_.received_bytes > 0; }
   // The targets of the running attempts, oldest first.
   const std::vector<NodeId>& targets() const { return targets_; }
   // The first success, or the failure of the last running attempt.

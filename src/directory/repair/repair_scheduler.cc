@@ -8,6 +8,7 @@
 #include "base/future.h"
 #include "base/scope_exit.h"
 #include "directory/forwarded_call.h"
+#include "protocol/repair_messages.h"
 
 namespace rostrum {
 namespace {
@@ -21,6 +22,13 @@ constexpr int kMaxStepsPerCallback = 256;
 constexpr uint64_t kMinBytesPerSecond = 256 * kKiB;
 // A transfer is slow if its remainder needs this many times as long as a restart at the best rate.
 constexpr double kMinHedgeSpeedup = 3;
+// The same for a restart at the rate that the source's link has to spare.
+constexpr double kMinSpareHedgeSpeedup = 2;
+
+bool MovesChunks(const ReplicateVersionRequest& request, NodeId target) {
+  return !request.record.object.IsInline() &&
+         std::ranges::count(request.record.replicas, target, &ReplicaId::node) == 0;
+}
 
 }  // namespace
 
@@ -107,11 +115,7 @@ std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id) {
   }
   if (awaits_holder) return std::nullopt;
   const uint64_t size = state_.catalog().GetVersion(id).size;
-  RackSpread::NodeList holders;
-  for (const Replica& replica : replicas) {
-    if (GetPermissions(replica, state_.map()).is_permanent) holders.push_back(replica.node);
-  }
-  RackSpread::RackList avoided_racks = racks_.ListAvoidedRacks(holders);
+  RackSpread::RackList avoided_racks = ListAvoidedRacks(id);
   if (!avoided_racks.empty() && !SampleTarget(covered_domains, avoided_racks)) {
     // No later repair spreads the version over racks. Within the failure timeout, a suspicion is
     // refuted or confirmed, and a target that failed is tried again.
@@ -134,6 +138,30 @@ std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id) {
     }
   }
   return best_node;
+}
+
+// Returns a further target that has been fast from this source, once for each transfer that it has
+// completed.
+std::optional<NodeId> RepairScheduler::TakeFastTarget(const Transfer& transfer) {
+  const DomainList covered_domains = ListProtectingDomains(transfer.version);
+  const RackSpread::RackList avoided_racks = ListAvoidedRacks(transfer.version);
+  std::multimap<double, NodeId>& fast_targets = sources_[transfer.source].fast_targets;
+  while (!fast_targets.empty()) {
+    const NodeId node = fast_targets.extract(std::prev(fast_targets.end())).mapped();
+    if (node != transfer.target && IsUsableTarget(node, covered_domains) &&
+        racks_.IsOutsideRacks(node, avoided_racks)) {
+      return node;
+    }
+  }
+  return std::nullopt;
+}
+
+RackSpread::RackList RepairScheduler::ListAvoidedRacks(VersionId id) {
+  RackSpread::NodeList holders;
+  for (const Replica& replica : state_.catalog().GetVersion(id).replicas) {
+    if (GetPermissions(replica, state_.map()).is_permanent) holders.push_back(replica.node);
+  }
+  return racks_.ListAvoidedRacks(holders);
 }
 
 uint64_t RepairScheduler::EstimateTargetLoad(NodeId node, uint64_t size) {
@@ -255,18 +283,19 @@ ReplicateVersionRequest RepairScheduler::MakeRequest(const Transfer& transfer) {
 
 Task<> RepairScheduler::RunTransfer(Transfer transfer) {
   ReplicateVersionRequest request = MakeRequest(transfer);
-  const bool moves_chunks =
-      !request.record.object.IsInline() &&
-      std::ranges::count(request.record.replicas, transfer.target, &ReplicaId::node) == 0;
+  const bool moves_chunks = MovesChunks(request, transfer.target);
   RepairRace race(context_.rpc(), request.record.object, GetHedgeInterval());
   race.StartAttempt(transfer.target, RequestReplica(transfer, std::move(request)));
   TaskGroup hedging;
-  if (moves_chunks) hedging.Spawn(HedgeSlowTransfer(transfer, race));
+  Source& source = sources_[transfer.source];
+  if (moves_chunks) {
+    if (source.monitored_count++ == 0) source.monitor.Spawn(MonitorSource(transfer.source));
+    hedging.Spawn(HedgeSlowTransfer(transfer, race));
+  }
   const Status status = co_await AwaitValue(race.outcome());
-  if (status.ok() && moves_chunks) {
-    const double seconds = ToSeconds(context_.loop().GetTime() - transfer.start_time);
-    max_bytes_per_second_ =
-        std::max(max_bytes_per_second_, static_cast<double>(transfer.size) / seconds);
+  if (moves_chunks && --source.monitored_count == 0) {
+    source.monitor.CancelAll();
+    source.spare_bytes_per_second = 0;
   }
   FinishTransfer(transfer);
   if (!ReassessRepair(transfer.version)) co_return;
@@ -281,7 +310,8 @@ Task<Status> RepairScheduler::RequestReplica(Transfer transfer, ReplicateVersion
   EventLoop& loop = context_.loop();
   const Duration timeout =
       4 * context_.GetFailureTimeout() + std::chrono::seconds(transfer.size / kMinBytesPerSecond);
-  const TimePoint deadline = loop.MakeDeadline(timeout);
+  const TimePoint start_time = loop.GetTime();
+  const TimePoint deadline = start_time + timeout;
   Target& target = targets_[transfer.target];
   const auto first_reply = target.pending_replies.emplace(target.pending_replies.end(), loop);
   target.active_bytes += transfer.size;
@@ -301,6 +331,9 @@ Task<Status> RepairScheduler::RequestReplica(Transfer transfer, ReplicateVersion
     co_await first_reply->Wait(loop.MakeDeadline(interval));
   }
   const Status status = first_reply->GetValue().status();
+  if (status.ok() && MovesChunks(request, transfer.target))
+    RecordRate(transfer,
+               static_cast<double>(transfer.size) / ToSeconds(loop.GetTime() - start_time));
   // kAlreadyExists means that the target may still find the copy on its disk. The request also
   // fails at a healthy target if the version has retired, or an earlier leader's repair came first.
   if (!status.ok() && status.code() != ErrorCode::kAlreadyExists &&
@@ -310,46 +343,100 @@ Task<Status> RepairScheduler::RequestReplica(Transfer transfer, ReplicateVersion
   co_return status;
 }
 
-// A hedge takes bandwidth from the source's other transfers. So it waits until none of them has
-// ended for a while, and each hedge that gains nothing doubles the source's delay.
+// A slow transfer says little by itself, because the source also serves other shards and its own
+// puts. What the source sends in all shows whether its link or the transfers' paths are the limit.
+Task<> RepairScheduler::MonitorSource(NodeId source_node) {
+  EventLoop& loop = context_.loop();
+  Source& source = sources_[source_node];
+  std::optional<uint64_t> previous_bytes;
+  double previous_rate = 0;
+  for (TimePoint previous_time;; previous_time = loop.GetTime()) {
+    co_await Sleep(loop, previous_bytes ? GetHedgeInterval() : GetHedgeInterval() / 4);
+    const GetSentBytesRequest request;
+    const Result<uint64_t> sent_bytes =
+        co_await context_.rpc().Call(source_node, request, loop.MakeDeadline(GetHedgeInterval()));
+    source.spare_bytes_per_second = 0;
+    if (sent_bytes.ok() && previous_bytes) {
+      const double rate = static_cast<double>(SubtractSaturating(*sent_bytes, *previous_bytes)) /
+                          ToSeconds(loop.GetTime() - previous_time);
+      // One interval can include the filling of socket buffers.
+      link_bytes_per_second_ = std::max({link_bytes_per_second_, max_bytes_per_second_,
+                                         std::min(rate, std::exchange(previous_rate, rate))});
+      if (rate < link_bytes_per_second_ / 2) {
+        source.spare_bytes_per_second = link_bytes_per_second_ - rate;
+        source.window.Widen();
+        ready_sources_.insert(source_node);
+        work_added_.NotifyAll();
+      }
+    }
+    previous_bytes = sent_bytes.ok() ? std::optional(*sent_bytes) : std::nullopt;
+  }
+}
+
+// Unless the source's link is mostly idle, a hedge takes bandwidth from its other transfers. It
+// then waits until none of them has ended for a while. Each hedge that gains nothing doubles the
+// source's delay.
 Task<> RepairScheduler::HedgeSlowTransfer(Transfer transfer, RepairRace& race) {
   EventLoop& loop = context_.loop();
   Source& source = sources_[transfer.source];
+  const auto may_hedge = [&] {
+    return loop.HasPassed(source.backoff_end_time) &&
+           (loop.HasPassed(source.next_hedge_time) || source.spare_bytes_per_second > 0);
+  };
   while (true) {
     co_await Sleep(loop, GetHedgeInterval());
-    if (!loop.HasPassed(source.next_hedge_time)) continue;
+    if (!may_hedge() && race.HasProgress()) continue;
     const std::optional<double> remaining_seconds = co_await race.EstimateRemainingSeconds();
     if (race.targets().empty() || !NeedsRepair(transfer.version) ||
         !HasUsableReplica(transfer.version, transfer.source)) {
       co_return;
     }
-    if (!IsSlow(transfer, remaining_seconds) || !loop.HasPassed(source.next_hedge_time)) continue;
+    if (!IsSlow(transfer, remaining_seconds) || !may_hedge()) continue;
     const NodeId slow_target = race.targets().front();
-    transfer.target = ChooseTarget(transfer.version).value_or(slow_target);
+    transfer.target = slow_target;
+    const std::optional<NodeId> fast_target = TakeFastTarget(transfer);
+    transfer.target =
+        fast_target ? *fast_target : ChooseTarget(transfer.version).value_or(slow_target);
     if (transfer.target == slow_target) continue;
 
     ReplicateVersionRequest request = MakeRequest(transfer);
     request.may_compact = false;
     source.next_hedge_time = loop.MakeDeadline(GetHedgeInterval());
+    const double spare_rate = std::exchange(source.spare_bytes_per_second, 0);
     race.StartAttempt(transfer.target, RequestReplica(transfer, std::move(request)));
-    co_await race.CancelSlowerAttempt();
-    source.hedge_backoff = std::ranges::count(race.targets(), slow_target) == 0
-                               ? Duration::zero()
-                               : std::clamp(2 * source.hedge_backoff, 2 * GetHedgeInterval(),
-                                            4 * context_.GetFailureTimeout());
-    source.next_hedge_time = loop.MakeDeadline(source.hedge_backoff);
+    co_await race.CancelSlowerAttempt(spare_rate / kMinHedgeSpeedup);
+    // If a target that was fast is slow too, the source is the likely cause.
+    const Duration min_backoff = (fast_target ? 8 : 2) * GetHedgeInterval();
+    source.hedge_backoff =
+        std::ranges::count(race.targets(), slow_target) == 0
+            ? Duration::zero()
+            : std::clamp(2 * source.hedge_backoff, min_backoff, 4 * context_.GetFailureTimeout());
+    source.backoff_end_time = loop.MakeDeadline(source.hedge_backoff);
   }
 }
 
 bool RepairScheduler::IsSlow(const Transfer& transfer,
                              std::optional<double> remaining_seconds) const {
   if (remaining_seconds == 0) return false;
+  const double spare_rate = sources_.at(transfer.source).spare_bytes_per_second;
+  if (remaining_seconds &&
+      *remaining_seconds * spare_rate > kMinSpareHedgeSpeedup * static_cast<double>(transfer.size))
+    return true;
   // A transfer without any progress may be waiting for the source's older ones.
   if (!remaining_seconds || max_bytes_per_second_ == 0) {
     return context_.loop().HasPassed(transfer.start_time + 2 * context_.GetFailureTimeout());
   }
   return *remaining_seconds >
          kMinHedgeSpeedup * static_cast<double>(transfer.size) / max_bytes_per_second_;
+}
+
+void RepairScheduler::RecordRate(const Transfer& transfer, double bytes_per_second) {
+  constexpr size_t kMaxFastTargetCount = 4;
+  max_bytes_per_second_ = std::max(max_bytes_per_second_, bytes_per_second);
+  if (kMinHedgeSpeedup * bytes_per_second < max_bytes_per_second_) return;
+  std::multimap<double, NodeId>& fast_targets = sources_[transfer.source].fast_targets;
+  fast_targets.emplace(bytes_per_second, transfer.target);
+  if (fast_targets.size() > kMaxFastTargetCount) fast_targets.erase(fast_targets.begin());
 }
 
 void RepairScheduler::RecordTargetFailure(const Transfer& transfer, ErrorCode code) {

@@ -41,6 +41,11 @@ class RepairScheduler {
     size_t queued_count = 0;
     TimePoint next_hedge_time;  // Postponed by each transfer that ends, and by each hedge.
     Duration hedge_backoff{};
+    TimePoint backoff_end_time;
+    double spare_bytes_per_second = 0;  // Of its link. It is 0 unless over half of that is idle.
+    size_t monitored_count = 0;         // The transfers that move chunks. `monitor` runs for them.
+    TaskGroup monitor;
+    std::multimap<double, NodeId> fast_targets;  // Of its fastest transfers, by bytes per second.
     std::conditional_t<kUsesFixedWindow, FixedRepairWindow, AdaptiveRepairWindow> window;
   };
 
@@ -69,6 +74,8 @@ class RepairScheduler {
   bool CanAddProtection(NodeId node, const DomainList& covered_domains) const;
   bool IsUsableTarget(NodeId node, const DomainList& covered_domains) const;
   std::optional<NodeId> ChooseTarget(VersionId id);
+  std::optional<NodeId> TakeFastTarget(const Transfer& transfer);
+  RackSpread::RackList ListAvoidedRacks(VersionId id);
   uint64_t EstimateTargetLoad(NodeId node, uint64_t size);
   std::optional<NodeId> SampleTarget(const DomainList& covered_domains,
                                      const RackSpread::RackList& avoided_racks);
@@ -81,10 +88,12 @@ class RepairScheduler {
   Task<> RunTransfer(Transfer transfer);
   // Fails with kCancelled if the target becomes unresponsive.
   Task<Status> RequestReplica(Transfer transfer, ReplicateVersionRequest request);
+  Task<> MonitorSource(NodeId source_node);
   Task<> HedgeSlowTransfer(Transfer transfer, RepairRace& race);
   bool IsSlow(const Transfer& transfer, std::optional<double> remaining_seconds) const;
   Duration GetHedgeInterval() const { return context_.GetFailureTimeout() / 8; }
   void FinishTransfer(const Transfer& transfer);
+  void RecordRate(const Transfer& transfer, double bytes_per_second);
   void RecordTargetFailure(const Transfer& transfer, ErrorCode code);
 
   void DeferVersion(VersionId id);
@@ -102,7 +111,8 @@ class RepairScheduler {
   // when it is taken, and `deferred_versions_` merges the duplicates that remain.
   std::deque<VersionId> unassigned_versions_;
   boost::unordered_flat_set<VersionId> deferred_versions_;
-  double max_bytes_per_second_ = 0;  // Of the completed transfers.
+  double max_bytes_per_second_ = 0;   // Of the completed transfers.
+  double link_bytes_per_second_ = 0;  // The most that any source has sent, for two intervals.
   std::map<NodeId, Source> sources_;
   std::set<NodeId> ready_sources_;  // These may be able to start a transfer.
   Notifier work_added_;

@@ -20,6 +20,11 @@ class AdaptiveRepairWindow {
     active_cost_ += GetCost(size);
   }
 
+  // Call it while the transfers leave most of the source's link idle.
+  void Widen() {
+    if (IsFull()) count_limit_ = std::min(2 * active_count_, kMaxCount);
+  }
+
   void FinishTransfer(uint64_t size, Duration transfer_time) {
     --active_count_;
     active_cost_ -= GetCost(size);

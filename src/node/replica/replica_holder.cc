@@ -46,6 +46,9 @@ class ReplicaService final : public ReplicaHolder {
     handlers_.Register(this, &ReplicaService::HandleLoadCopy);
     handlers_.Register(this, &ReplicaService::HandleCopyRead);
     handlers_.Register(this, &ReplicaService::HandleProbeCopies);
+    handlers_.Register<GetSentBytesRequest>([&transfer](const GetSentBytesRequest& /*request*/) {
+      return Result<uint64_t>(transfer.GetCounters().sent_bytes);
+    });
     handlers_.Register<VerifyCopyNotice>(
         [this](const VerifyCopyNotice& notice) { verifier_.VerifyCopy(notice.object); });
   }

@@ -27,6 +27,20 @@ TEST(RepairWindowTest, AdaptiveWindowQueuesAboutItsTargetTime) {
   EXPECT_EQ(MeasureConcurrency<AdaptiveRepairWindow>(16, milliseconds(500), {}), 64);
 }
 
+TEST(RepairWindowTest, WideningDoublesOnlyAFullWindow) {
+  AdaptiveRepairWindow window;
+  const auto fill_window = [&] {
+    int count = 0;
+    for (; !window.IsFull(); ++count) window.StartTransfer(kGiB);
+    return count;
+  };
+  window.Widen();
+  EXPECT_EQ(fill_window(), 3);
+  window.Widen();
+  window.Widen();
+  EXPECT_EQ(fill_window(), 3);
+}
+
 TEST(RepairWindowTest, FixedWindowIgnoresTheLinkRate) {
   EXPECT_EQ(MeasureConcurrency<FixedRepairWindow>(kMiB, {}, milliseconds(400)), 16);
   EXPECT_EQ(MeasureConcurrency<FixedRepairWindow>(kGiB, {}, milliseconds(400)), 2);
