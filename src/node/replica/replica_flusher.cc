@@ -37,7 +37,11 @@ Task<Status> ReplicaFlusher::FlushReplicas() {
     status = co_await AttemptFlush(is_last_attempt);
   }
   if (!claims_.is_stopped() && flush_count_ == 0) release_.Spawn(ReleaseReplicasOnceRunning());
-  co_return status;
+  if (!status.ok() || evicted_count_ == 0) co_return status;
+  co_return MakeError(ErrorCode::kBackpressure,
+                      "the disk is full, so the flush deleted {} replicas that other nodes have "
+                      "saved, and their versions are under-protected",
+                      evicted_count_);
 }
 
 Task<> ReplicaFlusher::AwaitPartners() {
@@ -196,6 +200,7 @@ Task<> ReplicaFlusher::ReplaceRedundantReplicas(std::span<const Entry> entries,
       evicted_bytes += entry.disk_size;
       evicted_copies.push_back(replica->copy);
       claims_.Delete(entry.object);
+      ++evicted_count_;
     }
     store_.SetCompactionReserve(0);
     co_await store_.ReclaimDiskSpace(std::move(evicted_copies));
