@@ -6,6 +6,9 @@ from payloads import MIB, check_payload, put_payload
 from restarts import resume_space, stop_space
 from versions import wait_until_protected
 
+# A node waits four times its disk's worst recent latency, so a real stall would exceed TIMEOUT.
+pytestmark = pytest.mark.tmpfs
+
 TIMEOUT = 9  # Disk operations time out after 10 s.
 
 
