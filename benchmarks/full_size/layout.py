@@ -3,6 +3,7 @@
 import argparse
 from dataclasses import dataclass
 
+PERIOD_S = 5.0
 ROLE_CYCLE = "SSSAISSSATSSSAISSSATSSSAI"  # 15 simulation, 5 analysis, 2 training and 3 idle nodes
 
 

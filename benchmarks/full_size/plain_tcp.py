@@ -9,7 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 
 PORT = 7200
-PIECE = os.urandom(1_000_000)
+END_MARKER = b"\0"  # The receiver answers it once all earlier pieces have arrived.
+PIECE = b"\1" + os.urandom(999_999)
 CONSUMER_COUNT = 8
 TIMEOUT_S = 30
 
@@ -17,8 +18,11 @@ TIMEOUT_S = 30
 def receive_pieces(connection: socket.socket) -> None:
     buffer = bytearray(len(PIECE))
     with connection:
-        while connection.recv_into(buffer, len(buffer), socket.MSG_WAITALL):
-            pass
+        while first_byte := connection.recv(1):
+            if first_byte == END_MARKER:
+                connection.sendall(END_MARKER)
+            else:
+                connection.recv_into(buffer, len(PIECE) - 1, socket.MSG_WAITALL)
 
 
 def start_receiver() -> None:
@@ -39,23 +43,32 @@ def open_connection(host_name: str) -> socket.socket:
     return connection
 
 
-def time_burst(node: int, consumer_hosts: list[str], due_time: float, size_mb: int) -> dict:
-    """Send `size_mb` pieces at `due_time`, and return the record of the time until all arrived."""
+def send_object(connections: list[socket.socket], size_mb: int) -> None:
     piece_indexes = count()
 
-    def send_pieces(host_name: str) -> None:
-        with open_connection(host_name) as connection:
-            time.sleep(max(0.0, due_time - time.time()))
-            while next(piece_indexes) < size_mb:
-                connection.sendall(PIECE)
-            connection.shutdown(socket.SHUT_WR)
-            connection.recv(1)
+    def send_pieces(connection: socket.socket) -> None:
+        while next(piece_indexes) < size_mb:
+            connection.sendall(PIECE)
+        connection.sendall(END_MARKER)
+        connection.recv(1)
 
+    with ThreadPoolExecutor(len(connections)) as pool:
+        list(pool.map(send_pieces, connections))
+
+
+def time_bursts(
+    node: int, consumer_hosts: list[str], due_times: list[float], size_mb: int
+) -> list[dict]:
+    """Send one object at a time, and return for each the seconds until all of it had arrived."""
     hosts = random.Random(node).sample(consumer_hosts, min(CONSUMER_COUNT, len(consumer_hosts)))
-    time.sleep(max(0.0, due_time - 4 - time.time()))
+    records = [{"kind": "limit", "node": node, "step": step} for step in range(len(due_times))]
+    time.sleep(max(0.0, due_times[0] - 4 - time.time()))
     try:
-        with ThreadPoolExecutor(len(hosts)) as pool:
-            list(pool.map(send_pieces, hosts))
+        connections = [open_connection(host) for host in hosts]
+        for record, due_time in zip(records, due_times, strict=True):
+            time.sleep(max(0.0, due_time - time.time()))
+            send_object(connections, size_mb)
+            record["received"] = round(time.time() - due_time, 3)
     except OSError as error:
-        return {"kind": "limit", "node": node, "error": repr(error)}
-    return {"kind": "limit", "node": node, "received": round(time.time() - due_time, 3)}
+        records[-1]["error"] = repr(error)
+    return records

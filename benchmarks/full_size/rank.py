@@ -16,8 +16,9 @@ from concurrent.futures import Future, ThreadPoolExecutor
 import numpy as np
 
 import rostrum
+from full_size.layout import PERIOD_S
 
-BLOCK_WORDS, PERIOD_S, REDUCED_MB, MODEL_MB = 125_000, 5.0, 3, 10
+BLOCK_WORDS, REDUCED_MB, MODEL_MB = 125_000, 3, 10
 role, rank, node_name, settings = (
     sys.argv[1],
     int(sys.argv[2]),

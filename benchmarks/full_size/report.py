@@ -9,7 +9,8 @@ from pathlib import Path
 
 import numpy as np
 
-PERIOD_S = 5.0
+from full_size.layout import PERIOD_S
+
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("paths", nargs="+", type=Path)
 parser.add_argument(
@@ -169,12 +170,14 @@ def report_hosts(begin: float, end: float) -> None:
         print(f"  {label:14} {np.mean(column):7.1f}   {format_quantiles(column)}")
 
 
+for step in sorted({record["step"] for record in records["limit"]}):
+    times = [r.get("received", math.inf) for r in records["limit"] if r["step"] == step]
+    print(f"limit, burst {step}: p50 p90 p99 max", format_quantiles(times))
 if records["put"]:
     report_campaign()
 if len(records["status"]) > 1:
     report_status()
 for kind, field in (
-    ("limit", "received"),
     ("filled", "time"),
     ("retained", "time"),
     ("read", "received"),
