@@ -95,6 +95,9 @@ struct SubscribeArguments {
   std::string group;
   std::string start = "earliest";
   std::optional<uint64_t> event_count;
+  std::optional<uint32_t> max_in_flight;
+  Duration ack_timeout = kNoTimeout;
+  std::optional<uint32_t> max_deliveries;
   bool ack = false;
   bool complete_steps = false;
   bool json = false;
@@ -110,6 +113,7 @@ void PrintEvent(const Event& event, bool json) {
     if (event.step || event.kind == EventKind::kRollback) {
       value["step"] = event.step ? Json(*event.step) : Json();
     }
+    if (!event.group.empty()) value["delivery_count"] = event.delivery_count;
     if (!event.pattern.empty()) value["pattern"] = event.pattern;
     if (event.object) value.update(ConvertToJson(event.object->info));
     PrintJson(value);
@@ -130,7 +134,11 @@ Status RunSubscribe(const SubscribeArguments& arguments, Client& client, const C
       .group = arguments.group,
       .start = arguments.start == "latest" ? StartPosition::kLatest : StartPosition::kEarliest,
       .copy = false,
-      .complete_steps = arguments.complete_steps};
+      .complete_steps = arguments.complete_steps,
+      .max_in_flight = arguments.max_in_flight,
+      .ack_timeout =
+          arguments.ack_timeout == kNoTimeout ? std::nullopt : std::optional(arguments.ack_timeout),
+      .max_deliveries = arguments.max_deliveries};
   Result<Subscription> subscription = client.Subscribe(arguments.patterns, options, call);
   ROSTRUM_RETURN_IF_ERROR(subscription);
   for (uint64_t count = 0; count != arguments.event_count && !subscription->HasEnded();) {
@@ -151,6 +159,17 @@ void AddSubscribeCommand(CLI::App& app) {
   command.add_option("PATTERN", arguments->patterns, "Names or 'stream/prefix*'")->required();
   CLI::Option* group = command.add_option("--group", arguments->group, "Join this group");
   command.add_flag("--ack", arguments->ack, "Acknowledge each event after printing it")
+      ->needs(group);
+  command
+      .add_option("--max-in-flight", arguments->max_in_flight,
+                  "Hold at most this many unacknowledged events")
+      ->needs(group);
+  AddDurationOption(command, "--ack-timeout", arguments->ack_timeout,
+                    "Deliver an event again if it stays unacknowledged for this long")
+      ->needs(group);
+  command
+      .add_option("--max-deliveries", arguments->max_deliveries,
+                  "Park a version whose delivery has failed this often")
       ->needs(group);
   command.add_option("--start", arguments->start, "First version of each name")
       ->transform(CLI::IsMember({"earliest", "latest"}, CLI::ignore_case))

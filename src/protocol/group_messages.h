@@ -23,9 +23,10 @@ struct MemberState {
   bool is_waiting = false;       // The client is blocked in a poll, and can take an event.
   // For how long it has had work without completing any. It has no value without work.
   std::optional<Duration> busy_time;
-  Duration service_time{};   // Busy time for each completed event. 0 is unknown.
-  Duration min_hold_time{};  // The shortest recent time from a delivery to its acknowledgement.
-  ByteRate load = 0;         // The rate at which its names are published.
+  Duration service_time{};      // Busy time for each completed event. 0 is unknown.
+  Duration min_service_time{};  // Of the last few completions. 0 is unknown.
+  Duration min_hold_time{};     // The shortest recent time from a delivery to its acknowledgement.
+  ByteRate load = 0;            // The rate at which its names are published.
   uint64_t name_count = 0;
   // Names that could not move, because it polls without acknowledging their earlier versions.
   uint64_t kept_name_count = 0;

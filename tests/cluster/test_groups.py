@@ -276,6 +276,19 @@ def test_show_describes_a_member_and_evict_frees_its_task(cluster, client, start
         assert process.pid not in [other["process_id"] for other in show_group(cluster)["members"]]
 
 
+def test_subscribe_command_has_the_queue_options(cluster, client):
+    client.put("task/0", b"")
+    command = ["subscribe", "task/*", "--group", GROUP, "--json", "--count", 2]
+    options = ["--max-in-flight", 1, "--ack-timeout", "50ms", "--max-deliveries", 2]
+    lines = cluster.run_cli(*command, *options, timeout=60).stdout.splitlines()
+    assert [json.loads(line)["delivery_count"] for line in lines] == [1, 2]
+    cluster.wait_until(lambda: show_group(cluster)["parked"], 60, "the parked version")
+
+    result = cluster.run_cli(*command, "--max-in-flight", 0, check=False)
+    assert result.returncode != 0
+    assert "max_in_flight is 0" in result.stderr
+
+
 @pytest.mark.parametrize("option", ["max_in_flight", "ack_timeout", "max_deliveries"])
 def test_refuses_invalid_queue_options(shared_cluster, option):
     client = shared_cluster.connect()

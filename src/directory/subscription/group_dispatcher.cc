@@ -503,7 +503,7 @@ bool GroupDispatcher::HoldsUnacknowledged(const Subscriber& subscriber) const {
 }
 
 bool GroupDispatcher::CanInheritVersions(const Subscriber& subscriber) const {
-  if (HasUnassignedNames() || !former_members_.empty()) return true;
+  if (IsAssigningNames()) return true;
   if (members_.at(subscriber.spec().id)->withheld_name_count > 0) return true;
   return std::ranges::any_of(members_, [&](const auto& entry) {
     const Subscriber& owner = entry.second->subscriber;

@@ -47,6 +47,8 @@ class GroupDispatcher {
   void RemoveMember(Subscriber& subscriber);
   bool HasMember(const Subscriber& subscriber) const;
   bool IsEmpty() const { return members_.empty(); }
+  // The members are notified when this becomes false.
+  bool IsAssigningNames() const { return HasUnassignedNames() || !former_members_.empty(); }
 
   void OnVersionCommitted(const ObjectDescriptor& object, NodeId producer);
   // Returns false if the acknowledgement cannot have ended a member's subscription.

@@ -149,7 +149,7 @@ std::string MemberModel::DescribeProblem(const MemberSpeeds& median, double typi
   // A member is named only for what lasts or adds seconds, or makes it lose versions for good.
   constexpr Duration kMinProblemTime = std::chrono::seconds(2);
   constexpr double kMinSlowdown = 1.3;
-  constexpr double kMinExcessSeconds = 0.1;
+  constexpr double kMinExcessSeconds = 0.08;
   constexpr uint64_t kMinSampleCount = 8;
   constexpr double kLargeSlowdown = 3;
   if (state_.kept_name_count > 0 && state_.kept_time >= kMinProblemTime) {
@@ -172,10 +172,14 @@ std::string MemberModel::DescribeProblem(const MemberSpeeds& median, double typi
   if (!was_relieved) return "";
   const double min_slowdown =
       state_.completed_count < kMinSampleCount ? kLargeSlowdown : kMinSlowdown;
-  if (own.service_seconds >
+  // The average takes several seconds to show a small change.
+  const double service_seconds =
+      own.service_seconds > 0 ? std::max(own.service_seconds, ToSeconds(state_.min_service_time))
+                              : 0;
+  if (service_seconds >
       std::max(min_slowdown * median.service_seconds, median.service_seconds + kMinExcessSeconds)) {
     return fmt::format("is slow: it needs {} for a version, and the median member {}",
-                       FormatSeconds(own.service_seconds), FormatSeconds(median.service_seconds));
+                       FormatSeconds(service_seconds), FormatSeconds(median.service_seconds));
   }
   const MemberForecast forecast = Forecast(median, now);
   const double seconds_per_byte = forecast.speeds.seconds_per_byte;

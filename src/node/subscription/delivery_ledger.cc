@@ -57,6 +57,8 @@ void DeliveryLedger::RecordAcknowledgements(const std::vector<AckNotice>& notice
   }
   if (event_count == 0) return;
   acknowledgement_time_ = loop_.GetTime();
+  service_times_[service_sample_count_++ % service_times_.size()] =
+      meter_.GetPendingTime(acknowledgement_time_) / static_cast<int64_t>(event_count);
   meter_.RecordCompletion(static_cast<double>(event_count), acknowledgement_time_);
 }
 
@@ -190,6 +192,7 @@ void DeliveryLedger::DescribeState(MemberState& state) const {
   const TimePoint now = loop_.GetTime();
   state.held_count = deliveries_.size();
   state.min_hold_time = min_hold_time_;
+  state.min_service_time = std::ranges::min(service_times_);
   state.completed_count = completed_count_;
   if (meter_.IsBusy()) state.busy_time = meter_.GetPendingTime(now);
   state.service_time = FromSeconds(meter_.GetSecondsPerUnit());

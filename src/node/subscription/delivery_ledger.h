@@ -106,7 +106,9 @@ class DeliveryLedger {
 
   CompletionMeter meter_;
   uint64_t completed_count_ = 0;
-  std::array<Duration, 7> hold_times_{};  // Of the last completed events.
+  std::array<Duration, 7> hold_times_{};     // Of the last completed events.
+  std::array<Duration, 7> service_times_{};  // Of the last completions.
+  uint64_t service_sample_count_ = 0;
   Duration min_hold_time_{};
   TimePoint acknowledgement_time_ = loop_.GetTime();
 

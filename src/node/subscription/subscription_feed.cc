@@ -329,6 +329,10 @@ TimePoint SubscriptionFeed::GetRecoveryDeadline() {
 
 size_t SubscriptionFeed::GetDeliveryAllowance() const {
   if (max_in_flight_ == 0) return kMaxEventsPerPoll;
+  if (std::ranges::any_of(channels_,
+                          [](const auto& entry) { return entry.second.IsRestoring(); })) {
+    return 0;
+  }
   return max_in_flight_ - std::min(max_in_flight_, ledger_.held_count());
 }
 

@@ -1,13 +1,6 @@
 """max_in_flight must also count the events that a member received from its previous node."""
 
-import pytest
 
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the new node delivers one shard's events before another has reported the held ones",
-)
 def test_member_at_its_limit_gets_no_event_from_its_next_node(start_cluster):
     cluster = start_cluster(3, shards=16)
     producer = cluster.connect()

@@ -255,6 +255,14 @@ TEST_F(GroupBalancingTest, SlowMemberIsNamedAndUsedAgainAfterItRecovers) {
   Measure(12);
 }
 
+TEST_F(GroupBalancingTest, SlightlySlowerMemberIsNamedWithinFiveSeconds) {
+  StartGroup(20, 280ms, /*noise=*/0.02);
+  RunBursts(7, 60, 1000);
+  consumers_[0].processing_time = 392ms;
+  RunBursts(4, 60, 1000);
+  EXPECT_THAT(ListProblems(), ElementsAre(HasSubstr("is slow: it needs")));
+}
+
 TEST_F(GroupBalancingTest, MembersThatPollForAThreadPoolLoseNames) {
   StartGroup(20, 280ms);
   for (TestConsumer& consumer : consumers_) consumer.thread_count = 1;
