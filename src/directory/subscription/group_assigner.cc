@@ -552,7 +552,7 @@ void GroupAssigner::MoveBacklog(MemberModel& source, const std::vector<BacklogOf
       const bool is_polling = member->state().is_waiting || member->state().held_count > 0;
       if (member == &source || other.is_overdue || !is_polling) continue;
       // A second transfer must not take the link from a first one.
-      if (offer.byte_count >= kMinCostlyTransferBytes && other.receive_backlog > 0) continue;
+      if (offer.byte_count >= kMinCostlyTransferBytes && other.is_receiving) continue;
       if (offer.is_missing && !other.is_idle) continue;
       if (member->GetOwnSpeeds().service_seconds == 0) {
         other.speeds.service_seconds =

@@ -139,8 +139,10 @@ MemberForecast MemberModel::Forecast(const MemberSpeeds& median, TimePoint now) 
   forecast.compute_backlog =
       std::max(forecast.compute_backlog, ToSeconds(GetRemainingTime(now, expected_finish_time_)));
   forecast.receive_backlog = static_cast<double>(link_.missing_bytes()) * seconds_per_byte;
-  forecast.is_idle =
-      state_.is_waiting && state_.held_count + waiting_count == 0 && now >= expected_finish_time_;
+  // A planned version may wait for the very ones that this member could take from another.
+  forecast.is_receiving = link_.IsReceiving();
+  forecast.is_idle = state_.is_waiting && state_.held_count + state_.queued_count == 0 &&
+                     !forecast.is_receiving && now >= expected_finish_time_;
   return forecast;
 }
 

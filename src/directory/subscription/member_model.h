@@ -55,7 +55,8 @@ struct MemberForecast {
   double current_remainder = 0;  // Of the version in progress.
   double compute_backlog = 0;    // Of all its versions, the planned ones included.
   double receive_backlog = 0;
-  bool is_idle = false;  // It waits in a poll, and has no work.
+  bool is_receiving = false;
+  bool is_idle = false;  // It waits in a poll, has no event, and receives nothing.
   // It processes several versions at once and none waits, so it may be faster than it has shown.
   bool has_spare_threads = false;
   bool is_overdue = false;  // It has completed nothing for much longer than usual.

@@ -22,6 +22,12 @@ double ReceiveLink::GetSecondsPerByte() const {
   return is_faster ? 1 / rate : seconds_per_byte;
 }
 
+bool ReceiveLink::IsReceiving() const {
+  return std::ranges::any_of(transfers_ | std::views::values, [](const PlannedTransfer& transfer) {
+    return !transfer.is_absent && transfer.GetMissingBytes() > 0;
+  });
+}
+
 void ReceiveLink::RestoreCapacity(ByteRate rate, TimePoint now) {
   meter_.RecordSample(static_cast<double>(rate), std::chrono::seconds(1), now);
   sample_count_ = 2;
@@ -37,6 +43,7 @@ void ReceiveLink::AddTransfer(ObjectId object, PlannedTransfer transfer, TimePoi
   }
   transfer.received_bytes = 0;
   transfer.max_concurrent_bytes = 0;
+  transfer.is_absent = false;
   transfer.is_running = false;
   transfer.start_time = now;
   transfer.link_bytes_at_start = link_bytes_;
@@ -76,6 +83,7 @@ std::vector<TransferTime> ReceiveLink::RecordProgress(const ReportMemberRequest&
     if (entry == transfers_.end()) continue;
     PlannedTransfer& transfer = entry->second;
     transfer.is_committed = is_committed;
+    transfer.is_absent = !received_bytes;
     if (received_bytes) continue;
     transfer.is_running = false;
     transfer.start_time = now;

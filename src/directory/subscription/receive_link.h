@@ -26,6 +26,8 @@ struct PlannedTransfer {
   // ReceiveLink sets the rest.
   uint64_t received_bytes = 0;
   bool is_running = false;  // The member's node has an incomplete copy.
+  // It has reported that it has none. The version may wait for its commit, or for another member.
+  bool is_absent = false;
   bool is_committed = false;
   TimePoint start_time;
   uint64_t link_bytes_at_start = 0;
@@ -56,6 +58,8 @@ class ReceiveLink {
 
   const TransferMap& transfers() const { return transfers_; }
   uint64_t missing_bytes() const { return missing_bytes_; }
+  // True if a transfer is running, or is too new to have been reported.
+  bool IsReceiving() const;
   // The mean of |ln(sample / estimate)|.
   double noise() const { return noise_; }
   uint64_t sample_count() const { return sample_count_; }
@@ -75,7 +79,7 @@ class ReceiveLink {
   // The last time at which no transfer was running, or the link received at about its capacity and
   // the median one's.
   TimePoint on_pace_time() const { return on_pace_time_; }
-  bool IsOnPaceSince(TimePoint time) const { return on_pace_time_ > time || missing_bytes_ == 0; }
+  bool IsOnPaceSince(TimePoint time) const { return on_pace_time_ > time || !IsReceiving(); }
   // Returns an upper bound of the bytes per second since `on_pace_time`.
   double GetLaggingRate(TimePoint now) const;
   // Returns the seconds that a transfer needs at its rate so far, once the link could have

@@ -240,6 +240,29 @@ TEST_F(GroupBalancingTest, BusyLinkThatStallsGetsNoFurtherBursts) {
   EXPECT_LE(std::ranges::count(planned_nodes_, slow_node), 4 * 7);
 }
 
+// The put never reaches the idle member, whose node is in the producer's domain, before it commits.
+TEST_F(GroupBalancingTest, PlanThatHasNotStartedDoesNotKeepAMemberFromTakingABacklog) {
+  StartCluster(6, /*shard_count=*/4, /*domain_count=*/4);
+  StartPolling(Subscribe(4, {"a/*", "b/*"}, "g"));
+  StartPolling(Subscribe(5, {"a/*", "b/*"}, "g"));
+  link_rates_ = {{GetNodeId(4), 1e9}, {GetNodeId(5), 1e9}};
+  for (const char* name : {"a/0", "a/1"}) StartPut(name, 2'000'000, /*producer_index=*/2);
+  loop_.RunFor(1s);
+  ClearEvents();
+  planned_nodes_.clear();
+  link_rates_[GetNodeId(5)] = 1e3;
+  send_rates_[GetNodeId(0)] = 1e3;
+  while (planned_nodes_.empty() || planned_nodes_.back() != GetNodeId(4)) {
+    StartPut(fmt::format("b/{}", planned_nodes_.size()), 2'000'000, /*producer_index=*/0);
+    loop_.RunFor(100ms);
+  }
+  for (int index = 0; index < 16; ++index) {
+    CommitVersion(fmt::format("a/{}", index), 2'000'000, /*producer_index=*/2);
+  }
+  loop_.RunFor(5s);
+  EXPECT_EQ(consumers_[0].events.size(), 16);
+}
+
 TEST_F(GroupBalancingTest, SlowMemberIsNamedAndUsedAgainAfterItRecovers) {
   StartGroup(6, 200ms);
   RunBursts(5, 18, 1000);
