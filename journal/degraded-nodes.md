@@ -60,4 +60,5 @@ It also degraded a node behind two slow paths, whose third source a helper's str
 A slow link once passed as recovered: an idle token bucket adds a burst to a short stream, and two helpers that share its source show only half of their rate. A retest now runs alone first, and needs half of the helpers' rate, not a quarter.
 
 A port that drops large packets fails the same test with no byte at all. The periodic probes needed 8 to 10 s to quarantine it, during which its member kept the versions that it could not finish; the self-test does so after 0.7 s.
+The benchmark of that fault never finished: the analysis rank failed over from the quarantined node, took events through another one, and could not download them over the same port. A quarantined node now keeps its local clients.
 Lowering the node's TCP segment size instead would keep it in use. That was not built.

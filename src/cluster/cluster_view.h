@@ -52,6 +52,10 @@ class ClusterView {
   bool is_exiting() const { return is_exiting_; }
   void BeginExit() { is_exiting_ = true; }
 
+  // See MtuMonitor. It is set only on the data plane.
+  bool is_quarantined() const { return is_quarantined_; }
+  void set_quarantined(bool is_quarantined) { is_quarantined_ = is_quarantined; }
+
   // True if `node` is neither unknown, dead nor suspect.
   bool IsResponsive(NodeId node) const {
     const NodeEntry* entry = map().FindNode(node);
@@ -92,6 +96,7 @@ class ClusterView {
   SpaceSettings settings_;
   ClusterSnapshot snapshot_;
   bool is_exiting_ = false;
+  bool is_quarantined_ = false;
   Notifier changed_;
 };
 

@@ -19,7 +19,7 @@ constexpr int kEvidenceIntervalCount = 3;
 
 }  // namespace
 
-MtuMonitor::MtuMonitor(NodeNetwork& network, const ClusterView& view)
+MtuMonitor::MtuMonitor(NodeNetwork& network, ClusterView& view)
     : network_(network),
       rpc_(network.GetProbeRpc()),
       loop_(rpc_.loop()),
@@ -61,7 +61,7 @@ Task<> MtuMonitor::RunProbes(Duration initial_delay) {
     // If every link has the fault, a quarantine would only stop the calls that still work.
     SetQuarantined((is_confirmed && result == ProbeResult::kDroppedOnlyHere) ||
                    !loop_.HasPassed(confirmation_deadline_));
-    if (is_confirmed && !is_quarantined_) {
+    if (is_confirmed && !view_.is_quarantined()) {
       RecordShortage(Resource::kPacketSize,
                      "exchanges only small packets with other nodes; check the network's MTU");
     }
@@ -112,7 +112,8 @@ Task<MtuMonitor::ProbeResult> MtuMonitor::ProbePeer(NodeId peer, TimePoint fault
 }
 
 void MtuMonitor::SetQuarantined(bool is_quarantined) {
-  if (std::exchange(is_quarantined_, is_quarantined) == is_quarantined) return;
+  if (view_.is_quarantined() == is_quarantined) return;
+  view_.set_quarantined(is_quarantined);
   Log(LogLevel::kWarning, "{}",
       is_quarantined ? "this node's link drops large packets; it leaves the space until they pass "
                        "again. Check the MTU of its interface and of its switch port"

@@ -27,7 +27,7 @@ struct MtuProbeRequest {
 // one, until the port works again. It runs on the data plane's loop. See docs/membership.md.
 class MtuMonitor {
  public:
-  MtuMonitor(NodeNetwork& network, const ClusterView& view);
+  MtuMonitor(NodeNetwork& network, ClusterView& view);
 
   // Call it on other evidence of the fault. The quarantine lasts while the probes confirm it.
   void StartQuarantine();
@@ -51,12 +51,11 @@ class MtuMonitor {
   NodeNetwork& network_;
   Rpc& rpc_;
   EventLoop& loop_;
-  const ClusterView& view_;
+  ClusterView& view_;
   const Duration probe_interval_;
   const Duration probe_timeout_ = probe_interval_ / 2;
   std::optional<NodeId> working_peer_;
   std::optional<TimePoint> success_time_;
-  bool is_quarantined_ = false;
   TimePoint confirmation_deadline_ = TimePoint::min();  // After StartQuarantine.
   TaskGroup task_;
   RpcHandlers handlers_;

@@ -60,8 +60,7 @@ Result<EmptyReply> ClientSession::AnswerPing(const session::PingRequest& /*reque
   const ClusterSnapshot& snapshot = context_.view.snapshot();
   // A local client has the same faulty link. Through another node, it would take events of its
   // groups whose objects it cannot download.
-  const bool shares_fault =
-      context_.is_local && snapshot.GetCondition(context_.view.local_node()).HasSlowLink();
+  const bool shares_fault = context_.is_local && context_.view.is_quarantined();
   if (context_.view.IsReady() && (!snapshot.is_isolated || shares_fault)) return EmptyReply{};
   return MakeError(ErrorCode::kUnavailable,
                    "the node is disconnected from its space: most other nodes do not answer it. {}",

@@ -211,10 +211,9 @@ TEST(LinkMonitorTest, ALinkThatPassesOnlySmallMessagesIsReported) {
       test.loop().RunUntil([&] { return test.GetNode(test.consumer).has_packet_size_fault; }, 1s));
 }
 
-TEST(LinkMonitorTest, AnIsolatedNodeKeepsItsLocalClientsOnlyIfItsLinkIsFaulty) {
+TEST(LinkMonitorTest, AnIsolatedNodeKeepsItsLocalClientsOnlyInAQuarantine) {
   MonitoredSpace test(1);
-  test.network().SetLinkRate(test.consumer, kHealthyLinkRate / 10);
-  ASSERT_TRUE(test.RunUntilState(test.consumer, true, 1s));
+  test.space().GetHost(test.consumer).process->node->view().set_quarantined(true);
   for (const NodeId node : {test.consumer, test.observer}) {
     test.network().IsolateNode(node);
     test.loop().RunFor(20s);
