@@ -62,3 +62,15 @@ A slow link once passed as recovered: an idle token bucket adds a burst to a sho
 A port that drops large packets fails the same test with no byte at all. The periodic probes needed 8 to 10 s to quarantine it, during which its member kept the versions that it could not finish; the self-test does so after 0.7 s.
 The benchmark of that fault never finished: the analysis rank failed over from the quarantined node, took events through another one, and could not download them over the same port. A quarantined node now keeps its local clients.
 Lowering the node's TCP segment size instead would keep it in use. That was not built.
+
+The worst hand-off from the fault on, in seconds, in `benchmarks/uneven_campaigns.py` with a group assigner that avoids degraded nodes. The machine had a load average of 90 to 220 from other jobs. The five remaining consumers' links are 96% busy, so any delay lasts to the end of a run.
+
+| Fault | Before | Each run | Degraded after | Named by `status` after |
+| --- | --- | --- | --- | --- |
+| Slow link | 8.9 | 1.4, 1.5, 1.6, 8.0, 8.4, and 16 in a run that was 11 s behind before the fault | 0.7 to 1.0 s | 1.0 to 1.9 s |
+| 15% loss | 5.0 | 1.3, 1.6, 2.4, 2.6, 2.8 | 0.8 to 1.3 s | 0.9 to 2.1 s |
+| Small packets | Never finished | 3.4, 3.6, 8.2 | 0.6 to 1.3 s | 1.2 to 1.5 s |
+| Throttled node | | 1.6, 1.6, 3.1 | 0.9 to 1.0 s | 1.2 to 2.2 s |
+| None | | 0.95, 0.92, and 5.2 in a run that fell behind from its third burst | Never | |
+
+The cause of the 8 s runs with a slow link is not known: the node was degraded within a second in each. In the 8.2 s run with small packets, the self-test degraded the node but did not quarantine it, so its member kept its delivered versions until the periodic probes did.
