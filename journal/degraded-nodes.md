@@ -59,6 +59,9 @@ It also degraded a node behind two slow paths, whose third source a helper's str
 
 A slow link once passed as recovered: an idle token bucket adds a burst to a short stream, and two helpers that share its source show only half of their rate. A retest now runs alone first, and needs half of the helpers' rate, not a quarter.
 
+At 400 kB/s, a full queue delays a helper's reply by 0.65 s, so the test waits up to 5 s for it while the link carries anything. That was the first guess at why one run of the process test never degraded the node.
+Its log points elsewhere: the node was isolated for a moment, and its link then stayed quiet, as it does if the test's client fails over and cannot return from another network namespace.
+
 A port that drops large packets fails the same test with no byte at all. The periodic probes needed 8 to 10 s to quarantine it, during which its member kept the versions that it could not finish; the self-test does so after 0.7 s.
 The benchmark of that fault never finished: the analysis rank failed over from the quarantined node, took events through another one, and could not download them over the same port. A quarantined node now keeps its local clients.
 Lowering the node's TCP segment size instead would keep it in use. That was not built.

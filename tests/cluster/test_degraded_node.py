@@ -45,7 +45,9 @@ def test_node_with_a_slow_link_is_degraded_until_it_recovers(create_cluster, sha
     def transfer_snapshot():
         payload = os.urandom(2_000_000)
         writer.put("snapshot/0", payload)
-        assert reader.get("snapshot/0").data == payload
+        # The full link can isolate the node briefly, and only a client on its host fails back.
+        with network.enter_host(cluster.nodes[1]):
+            assert reader.get("snapshot/0").data == payload
 
     def is_named(status):
         return status["nodes"][1]["state"] == "degraded" and any(

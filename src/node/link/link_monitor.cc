@@ -19,7 +19,9 @@ constexpr int kIdlePollFactor = 10;
 constexpr double kRelayedReferenceShare = 0.9;
 constexpr Duration kLinkSampleInterval = std::chrono::milliseconds(4);
 // In measurement times. A helper's reply waits in the queue of a slow link, or is lost.
-constexpr int kControlTimeoutFactor = 5;
+constexpr int kControlTimeoutFactor = 25;
+// Likewise. A link that carries nothing for this long may be cut, and would look slow afterwards.
+constexpr int kSilenceTimeoutFactor = 5;
 
 // Each helper but the last measures a stream from the next one.
 std::vector<std::pair<NodeId, NodeId>> ListControlPaths(const std::vector<NodeId>& helpers) {
@@ -355,6 +357,8 @@ Task<LinkMonitor::Measurement> LinkMonitor::MeasureLink(std::list<ProbeStream>& 
         MeasureControlPath(helper, {source, control_bytes}, result.helper_bytes_per_second));
   }
   // While this loop is stalled or busy, the streams are not limited by the link.
+  double previous_byte_count = 0;
+  TimePoint progress_time = start_time;
   for (Duration running_time{};;) {
     co_await Sleep(loop_, kLinkSampleInterval);
     running_time += kLinkSampleInterval;
@@ -362,6 +366,9 @@ Task<LinkMonitor::Measurement> LinkMonitor::MeasureLink(std::list<ProbeStream>& 
     const double byte_count = CountLinkBytes().CountBytesSince(start_bytes);
     if (byte_count >= passing_rate * ToSeconds(std::max(duration, running_time)))
       co_return Measurement{.has_reached_rate = true};
+    if (std::exchange(previous_byte_count, byte_count) < byte_count)
+      progress_time = loop_.GetTime();
+    if (loop_.HasPassed(progress_time + kSilenceTimeoutFactor * duration)) co_return Measurement();
     result.bytes_per_second = byte_count / ToSeconds(running_time);
     const bool is_decided = control_calls.GetTaskCount() == 0 || result.IsBelowShare(rate_share);
     if ((running_time < duration / 2 || elapsed_time < duration || !is_decided) &&
