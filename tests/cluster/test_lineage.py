@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import rostrum
+from harness import capture_error
 from recipes import repeat_bytes
 
 
@@ -49,6 +50,21 @@ def test_deleted_input_still_regenerates_its_output(cluster):
     client.delete_stream("input")
     fetched = client.get(info.name, info.version)
     assert (fetched.version, fetched.checksum) == (info.version, info.checksum)
+
+
+def test_timeout_of_a_get_names_the_holder_and_the_recipe(cluster):
+    is_failing = threading.Event()
+
+    def repeat_unless_failing(inputs, parameters):
+        assert not is_failing.is_set()
+        return repeat_bytes(inputs, parameters)
+
+    put_dependent_output(cluster, repeat_unless_failing, os.urandom(200_000))
+    client = cluster.connect("n0")
+    cluster.nodes[6].freeze()
+    is_failing.set()
+    cause = 'holder "n6" is dead, it awaits a worker of recipe "expand"'
+    cluster.wait_until(lambda: cause in str(capture_error(client.get, "output", timeout=1)))
 
 
 def test_blocked_sample_leaves_a_worker_for_regeneration(cluster):

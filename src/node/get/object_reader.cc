@@ -1,5 +1,7 @@
 #include "node/get/object_reader.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -11,6 +13,24 @@ namespace {
 
 // How long a read waits for spill to free RAM before the client reads into private memory.
 constexpr Duration kAdmissionTimeout = std::chrono::milliseconds(250);
+
+std::string DescribeHolders(const VersionRecord& record, const ClusterView& view) {
+  std::vector<std::string> clauses;
+  bool has_live_holder = false;
+  for (const ReplicaId& replica : record.replicas) {
+    const NodeEntry* entry = view.map().FindNode(replica.node);
+    if (entry == nullptr) continue;
+    const bool is_live = view.map().IsLive(replica.node, replica.incarnation);
+    has_live_holder |= is_live;
+    std::string_view state = view.IsResponsive(replica.node) ? "is up" : "is suspect";
+    if (!is_live) state = entry->state == NodeState::kDead ? "is dead" : "has restarted";
+    clauses.push_back(fmt::format("holder {:?} {}", entry->contact.name, state));
+  }
+  if (clauses.empty()) clauses.emplace_back("it has no holder");
+  if (!has_live_holder && record.relies_on_lineage && record.lineage)
+    clauses.push_back(fmt::format("it awaits a worker of recipe {:?}", record.lineage->recipe));
+  return fmt::format("{}", fmt::join(clauses, ", "));
+}
 
 }  // namespace
 
@@ -32,12 +52,14 @@ Task<Result<OpenedObject>> ObjectReader::OpenPart(VersionRecord record, bool is_
 
 Task<Result<OpenedObject>> ObjectReader::OpenUntil(VersionRecord record, Access access,
                                                    TimePoint deadline, bool ignores_group_loss) {
-  auto opening = OpenWithRetries(record, access, ignores_group_loss);
+  Status last_error;
+  auto opening = OpenWithRetries(record, access, ignores_group_loss, last_error);
   auto object = co_await RunWithDeadline(loop_, std::move(opening), deadline);
   if (object) co_return std::move(*object);
   co_return MakeError(ErrorCode::kUnavailable,
-                      "no holder sent version {} of {:?} before the timeout", record.version,
-                      record.object.name);
+                      "no holder sent version {} of {:?} before the timeout; {}{}{}",
+                      record.version, record.object.name, DescribeHolders(record, view_),
+                      last_error.ok() ? "" : "; the last failure: ", last_error.message());
 }
 
 Task<> ObjectReader::Prefetch(VersionRecord record) {
@@ -46,11 +68,13 @@ Task<> ObjectReader::Prefetch(VersionRecord record) {
   if (copy.ok()) std::ignore = co_await store_.LoadCopy(*copy, CopyPurpose::kPrefetch, now);
 }
 
-Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord record, Access access,
-                                                         bool ignores_group_loss) {
+Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord& record, Access access,
+                                                         bool ignores_group_loss,
+                                                         Status& last_error) {
   for (uint32_t failure_count = 1;; ++failure_count) {
     Result<OpenedObject::Data> data = co_await OpenFromHolders(record, access);
     if (data.ok()) co_return OpenedObject{std::move(record), std::move(*data)};
+    last_error = data.status();
 
     // The version may have moved, retired or been lost since its lookup.
     LookupRequest lookup{.name = record.object.name, .selector = {.version = record.version}};

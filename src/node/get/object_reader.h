@@ -55,8 +55,9 @@ class ObjectReader {
 
   Task<Result<OpenedObject>> OpenUntil(VersionRecord record, Access access, TimePoint deadline,
                                        bool ignores_group_loss);
-  Task<Result<OpenedObject>> OpenWithRetries(VersionRecord record, Access access,
-                                             bool ignores_group_loss);
+  // Updates `record` and `last_error` after each attempt that fails.
+  Task<Result<OpenedObject>> OpenWithRetries(VersionRecord& record, Access access,
+                                             bool ignores_group_loss, Status& last_error);
   Task<Result<OpenedObject::Data>> OpenFromHolders(const VersionRecord& record, Access access);
   Task<Result<OpenedObject::Data>> ReadInline(const VersionRecord& record);
   Task<Result<OpenedObject::Data>> LoadIntoArena(const VersionRecord& record);
