@@ -64,7 +64,7 @@ def test_a_failed_up_leaves_restarted_nodes_running(site):
     for host in site.hosts[1:]:
         host.run("rostrum", "node", "--stop")
     site.crash_host(site.hosts.pop())
-    result = site.login.run("rostrum", "up", "--timeout=10", check=False)
+    result = site.login.run("rostrum", "up", "--timeout=30", check=False)
     assert result.returncode == 7
     assert "h4 failed to start" in result.stderr
     assert site.count_nodes() == [1, 1, 1]

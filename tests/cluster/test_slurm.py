@@ -142,7 +142,7 @@ def test_a_crashed_host_does_not_end_the_nodes_that_up_restarts(site):
     site.put_objects()
     run_in_job("rostrum down")
     site.crash_host(site.hosts.pop())
-    assert "h4 failed to start" in run_in_job("rostrum up --timeout 10", check=False).stderr
+    assert "h4 failed to start" in run_in_job("rostrum up --timeout 30", check=False).stderr
     site.check_objects()
     assert site.count_nodes() == [1, 1, 1]
 

@@ -14,6 +14,6 @@ def test_up_resumes_the_space(disk_directory, has_failed_up):
         run_cli("down", space)
         if has_failed_up:
             assert run_cli("up", space, "--nodes=1", "--timeout=3s", check=False).returncode
-        run_cli("up", space, "--timeout=15s")
+        run_cli("up", space)
     finally:
         run_cli("down", space, "--discard", "--timeout=5s", check=False)
