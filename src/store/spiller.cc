@@ -8,6 +8,9 @@ namespace {
 
 // Longer than the usual time between two bursts.
 constexpr Duration kEarlySpillTime = std::chrono::seconds(10);
+// Two large objects can exceed Watermark::kOverflow at once, although the disk keeps up.
+constexpr Duration kMaxOverflowWriteTime = std::chrono::seconds(2);
+constexpr Duration kOverflowPollInterval = std::chrono::milliseconds(10);
 
 bool IsPackable(const StoredCopy& copy) { return PackBatch::IsPackable(copy.GetDescriptor()); }
 
@@ -47,7 +50,16 @@ Task<> Spiller::AwaitOverflow() {
     while (!loop_.HasPassed(std::min(deadline, burst_end_time_.load()))) {
       co_await Sleep(loop_, loop_.GetTimeUntil(std::min(deadline, burst_end_time_.load())));
     }
+    const TimePoint write_deadline = loop_.MakeDeadline(kMaxOverflowWriteTime);
+    while (IsOverflowBeingWritten() && !loop_.HasPassed(write_deadline))
+      co_await Sleep(loop_, kOverflowPollInterval);
   }
+}
+
+bool Spiller::IsOverflowBeingWritten() const {
+  const uint64_t excess_bytes = GetExcessBytes(Watermark::kOverflow);
+  return excess_bytes > 0 && excess_bytes <= table_.GetResidentBytes(Residency::kWriting) &&
+         GetExcessBytes(Watermark::kUrgentOverflow) == 0;
 }
 
 void Spiller::RecordCommitActivity(TimePoint time) {

@@ -15,6 +15,7 @@ enum class Watermark : uint8_t {
   kSpill = 50,       // Spill starts, at a rate that is proportional to the excess.
   kFullRate = 60,    // Spill runs at the disk's rate, and the node accepts no overflow.
   kOverflow = 70,    // The disk does not keep up, so replicas move to other nodes.
+  kUrgentOverflow = 85,  // A move does not wait for the running writes.
 };
 
 // Decides when replicas are written to disk. Spill runs ahead of demand, so that an allocation
@@ -45,7 +46,8 @@ class Spiller {
   // Watermark::kOverflow, and stays on this node.
   void StartEarlySpill();
 
-  // Returns once Watermark::kOverflow is exceeded, and the burst of puts that exceeded it is over.
+  // Returns once Watermark::kOverflow is exceeded, the burst of puts that exceeded it is over, and
+  // the running writes will not soon remove the excess.
   Task<> AwaitOverflow();
 
   // A commit was running or imminent at `time`. Thread-safe.
@@ -58,6 +60,7 @@ class Spiller {
   void RecordDisplacement();
 
  private:
+  bool IsOverflowBeingWritten() const;
   uint64_t GetSpillDemandBytes() const;
   uint64_t GetSpillableBytes(bool is_pack) const;
   std::vector<StoredCopy*> SampleVictims();

@@ -78,9 +78,13 @@ Task<Result<std::shared_ptr<Copy>>> ReplicaReceiver::CreateCopy(ObjectDescriptor
                       ? store_.CreateInlineCopy(object, std::move(inline_data), options, now)
                       : store_.CreateCopy(object, options, now);
   Result<std::shared_ptr<Copy>> copy = co_await creation;
+  const bool is_delivery = options.purpose == CopyPurpose::kDelivery;
+  if (copy.ok() && is_delivery) last_delivery_ = object.id;
   if (copy.code() == ErrorCode::kBackpressure) {
     relocator_.HandleRefusedPut(object, options);
-    if (!store_.HasCapacityFor(object, options)) rebalancer_.HandleRefusedPut();
+    // A lagging consumer's versions would move away for the next ones, and then have to return.
+    const bool is_lagging = is_delivery && store_.FindCopy(last_delivery_) != nullptr;
+    if (!is_lagging && !store_.HasCapacityFor(object, options)) rebalancer_.HandleRefusedPut();
   }
   co_return copy;
 }

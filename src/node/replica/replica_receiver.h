@@ -61,6 +61,7 @@ class ReplicaReceiver {
   ReplicaRebalancer& rebalancer_;
   TransferCounters& inline_counters_;
   std::list<const Lease*> fetching_leases_;
+  ObjectId last_delivery_;   // The last one that the store has admitted.
   TimePoint busy_end_time_;  // See StoreReplicaRequest::avoids_busy_link.
   boost::unordered_flat_map<ObjectId, std::shared_ptr<Lease>> leases_;
   Notifier arrival_notifier_{loop_};

@@ -132,6 +132,28 @@ TEST_F(StoreTest, DeclinesDeliveriesToALaggingConsumerOnceTheyWouldOverflow) {
   EXPECT_TRUE(PutObject(kMiB, "a/1", CopyPurpose::kDelivery).ok());
 }
 
+class OverflowTest : public StoreFixture {
+ protected:
+  // Puts `object_count` eighths of the RAM at once, and returns whether moves begin within 3 s.
+  bool StartsMoves(int object_count, Duration disk_delay) {
+    disk_.conditions = {.min_delay = disk_delay, .max_delay = disk_delay};
+    TaskGroup overflow;
+    overflow.Spawn(store_->AwaitOverflow());
+    for (int i = 0; i < object_count; ++i) EXPECT_TRUE(PutObject(kMiB).ok());
+    return loop_.RunUntil([&] { return overflow.GetTaskCount() == 0; }, seconds(3));
+  }
+};
+
+TEST_F(OverflowTest, ExcessThatTheDiskIsWritingDoesNotMove) {
+  EXPECT_FALSE(StartsMoves(6, std::chrono::milliseconds(50)));
+}
+
+TEST_F(OverflowTest, ExcessOfAHungDiskMoves) { EXPECT_TRUE(StartsMoves(6, seconds(100))); }
+
+TEST_F(OverflowTest, UrgentExcessMovesWithoutWaitingForTheDisk) {
+  EXPECT_TRUE(StartsMoves(7, std::chrono::milliseconds(50)));
+}
+
 TEST_F(StoreTest, SpillsEarlyEnoughToKeepTheBurstsOfALaggingConsumer) {
   for (int burst_index = 0; burst_index < 3; ++burst_index) {
     // These copies are incomplete, so they cannot be spilled before the last one is admitted.
