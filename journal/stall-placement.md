@@ -27,8 +27,18 @@ declined. Early spill costs no read, because written replicas stay in RAM until 
 The last row avoids more moves, but writes 10% more where disks are the bottleneck, because it also spills versions that are about to
 retire. I kept the row before it.
 
-## What remains
+## Moves that gained nothing
 
-A trace of the third row found 37 overflow moves in 216 puts. With objects of 12% of the RAM, a node at 50% passes 70% with its own next
-object and one standby, although its disk writes that excess within milliseconds. A move should depend on the disk's measured rate and not
-on a watermark. The rest is versions that changed their member after their transfer.
+With the capacity rule, 58% of the stall's objects fit on the consumers' nodes, so the limit is 1.42 and the target 1.56. The first case had risen to 2.03 to 2.05. A trace of every fetch of its 216 puts found:
+
+| Further transfers | Before | After | Cause, and change |
+| --- | ---: | ---: | --- |
+| Overflow moves | 76 | 0 | With objects of 12% of the RAM, a node at 50% passes 70% with its own next object and one standby, while its disk is already writing that excess. Below 85%, a move now waits up to 2 s for writes that cover the excess. |
+| Rebalancing moves | 33 | 0 | A consumer's full node moved unread versions away to make room for the next delivery, and fetched them again after the stall. A refused delivery now starts no rebalancing while the node still holds its previous one. |
+| Reads after the stall | 126 | 92, 93 | 90 versions do not fit. |
+| Network bytes per byte | 2.03, 2.05, 2.05 | **1.45, 1.46** | |
+
+The two changes were measured only together. I had planned to compare the disk's measured rate with the arrivals, but the bytes that are being written need no estimate, and a hung disk meets the timeout.
+
+The slow disks of `bench spill`, in two alternating pairs of runs with the stall above: 1.90 and 1.97 bytes per byte before, 1.83 and 1.70 after. Put p99 during the stall was 54 and 22 ms before, and 101 and 17 ms
+after, at a load average of 160, which was as noisy outside the stall.

@@ -11,10 +11,10 @@ namespace rostrum {
 
 // Thresholds on the replicas that exist only in RAM, in percent of the arena.
 enum class Watermark : uint8_t {
-  kEarlySpill = 20,  // Replaces kSpill while the node receives for a consumer that lags.
-  kSpill = 50,       // Spill starts, at a rate that is proportional to the excess.
-  kFullRate = 60,    // Spill runs at the disk's rate, and the node accepts no overflow.
-  kOverflow = 70,    // The disk does not keep up, so replicas move to other nodes.
+  kEarlySpill = 20,      // Replaces kSpill while the node receives for a consumer that lags.
+  kSpill = 50,           // Spill starts, at a rate that is proportional to the excess.
+  kFullRate = 60,        // Spill runs at the disk's rate, and the node accepts no overflow.
+  kOverflow = 70,        // The disk does not keep up, so replicas move to other nodes.
   kUrgentOverflow = 85,  // A move does not wait for the running writes.
 };
 

@@ -134,6 +134,28 @@ TEST_F(LargePutTest, SlowUploadRestartsOnceOnAnotherNode) {
   EXPECT_THAT(UploadSlowly(), testing::Pair("n1", false));
 }
 
+class LaggingConsumerTest : public LargePutTest {
+ protected:
+  LaggingConsumerTest()
+      : LargePutTest({.shard_count = 2}, {.ram_bytes = 128 * kMiB, .disk_bytes = 256 * kMiB}) {}
+};
+
+TEST_F(LaggingConsumerTest, FullNodeKeepsItsVersions) {
+  CreateStream({.until_consumed = {"analysis"}});
+  JoinGroup(1);
+  SimulatedProcess& consumer = *space_.hosts()[1].process;
+  consumer.store->SetUsableShares({.bytes = 0.05});
+  std::vector<std::string> holders;
+  for (; put_.timestamp <= 10; ++put_.timestamp) {
+    WriteObject();
+    holders = CommitAndListHolders();
+  }
+  ASSERT_THAT(holders, ElementsAre("n0", testing::Ne("n1")));
+  const TransferCounters counters = consumer.transfer->GetCounters();
+  EXPECT_GT(counters.received_bytes, 2 * kLargeObjectBytes);
+  EXPECT_EQ(counters.sent_bytes, counters.relayed_bytes);
+}
+
 TEST_F(LargePutTest, TimingsDivideThePutIntoItsPhases) {
   const TimePoint start_time = loop_.GetTime();
   WriteObject();
