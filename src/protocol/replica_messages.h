@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "protocol/admission_class.h"
@@ -95,6 +96,7 @@ struct DropReplicasRequest {
   std::vector<DroppedReplica> replicas;
   // For each live version that the drops leave with a single replica: that replica.
   std::map<ObjectId, ReplicaId> sole_replicas;
+  std::set<ObjectId> live_objects;  // Their replicas are surplus, or have moved.
 };
 
 struct GetIncarnationRequest {
@@ -107,6 +109,7 @@ enum class MoveReason : uint8_t {
   kRepair,       // The move frees capacity for one.
   kOverflow,     // The target declines unless its own spill keeps up.
   kRebalancing,  // The target declines unless it stays well below its limit.
+  kExcess,  // The source is above its limit. The target declines unless it stays within its own.
 };
 
 // Has the node copy a committed version in the background and offer the copy to its shard. The
