@@ -73,3 +73,24 @@ The p99 misses had been attributed to the load, but all three runs on the idle V
 contention on its host does not explain the worst: the VM's cores waited 0.2 s in that run, against
 8.9 and 86 s in the others. The host's disk latency was not recorded.
 [spill-put-latency.md](spill-put-latency.md) traces the slow puts, and changes points 2 and 3 of the design.
+
+## Reads
+
+Reads had their own 4 MiB in flight beside the 2 MiB of writes, and a sync waits for both.
+
+| Option | Verdict |
+| --- | --- |
+| Start no job while a sync runs | Constant commits would starve a drain. |
+| Pace reads at the write ceiling | A cgroup limits the two separately, so a drain would lose rate for nothing. Not built; a volume with one budget for both still needs it. |
+| **Share 2 MiB while the log is in use and a job takes over 2 ms** | Chosen. It is the depth that the first table found for writes. A node without a log, or a device without a queue, is not limited. |
+
+`benchmarks/puts_during_spill.py` has three nodes on one shared virtual disk. Three alternating runs at a load average above 200, in ms:
+
+| p99 | Small put, before | Bare sync | Small put, after | Bare sync |
+| --- | --- | --- | --- | --- |
+| Steady | 19, 62, 7 | 13, 48, 5 | 12, 22, 12 | 10, 17, 12 |
+| Spill | 27, 60, 24 | 15, 40, 15 | 17, 25, 16 | 12, 17, 11 |
+| Drain | 115, 38, 33 | 74, 26, 35 | 38, 28, 61 | 33, 22, 36 |
+
+The drain took 0.7 to 1.0 s before and 0.8 s after. The other load on that disk exceeds any difference, so **the gain is not shown**; only the depth is, by `DiskQueueTest`.
+A put stays within twice the bare sync in both, since it waits for the sync in progress and then for its own.
