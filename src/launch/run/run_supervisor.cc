@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <optional>
 #include <thread>
 
@@ -143,16 +144,31 @@ class RunSupervisor {
     AnnounceRun(next_run_);
     BeginRunOptions options{options_.accepts_loss ? LossPolicy::kAccept : LossPolicy::kFail, run_};
     Result<Run> run = client_.BeginRun(options_.stream, name_count_, options, call_);
-    if (run.code() == ErrorCode::kLost && !options_.accepts_loss) {
+    if (run.code() == ErrorCode::kLost) {
       Report("has no successor yet: " + run.status().message());
-      options.loss_policy = LossPolicy::kWait;  // A final loss fails at once again.
-      run = client_.BeginRun(options_.stream, name_count_, options, call_);
+      if (!options_.accepts_loss) options.loss_policy = LossPolicy::kWait;
+      // A final loss fails at once again. So does a shard without a majority, which may return.
+      const TimePoint deadline = AddTimeout(Clock::now(), call_.timeout);
+      for (;; std::this_thread::sleep_for(GetHeartbeatInterval(settings_))) {
+        ROSTRUM_RETURN_IF_ERROR(CheckInterruption());
+        const bool had_every_shard = HasEveryShard();
+        run = client_.BeginRun(options_.stream, name_count_, options, call_);
+        if (run.code() != ErrorCode::kLost || Clock::now() >= deadline) break;
+        if (had_every_shard && HasEveryShard()) break;
+      }
     }
     ROSTRUM_RETURN_IF_ERROR(run);
     run_ = run->id;
     if (run_ != next_run_) AnnounceRun(run_);  // A recovery skips run ids.
     next_run_ = run_ + 1;
     return run;
+  }
+
+  bool HasEveryShard() {
+    const auto status = admin_.Call(session::StatusRequest{settings_.failure_timeout});
+    return status.ok() && std::ranges::none_of(status->shards, [](const GroupSummary& shard) {
+             return shard.leader.empty();
+           });
   }
 
   void AnnounceRun(RunId run) {

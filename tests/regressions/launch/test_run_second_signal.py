@@ -22,7 +22,7 @@ def check_signals_end_the_stage(cluster, signal_number, signal_count):
         exit_code = supervisor.wait(30)
     try:
         description = f"the rank to end after `rostrum run` exited with {exit_code}"
-        wait_until(lambda: not is_process_running(rank_pid), 3, description)
+        wait_until(lambda: not is_process_running(rank_pid), 30, description)
     finally:
         if is_process_running(rank_pid):
             os.kill(rank_pid, signal.SIGKILL)
