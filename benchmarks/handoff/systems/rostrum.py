@@ -10,9 +10,10 @@ from handoff.systems import Array, BaseConsumer, BaseProducer, Setup
 def start_servers(setup: Setup) -> None:
     space = ["--space", str(setup.directory / "space")]
     subprocess.run(["rostrum", "create", *space, "--failure-domain", "node"], check=True)
-    # The third node completes the directory's quorum.
+    # The third node completes the directory's quorum. Its capacity for repair limits the puts.
+    disk_bytes = max(2 * 10**9, 2 * setup.store_bytes)
     for name, ram_bytes in ("n0", setup.store_bytes), ("n1", setup.store_bytes), ("n2", 2**26):
-        options = f"--name {name} --ram {ram_bytes} --disk 2GB --listen 127.0.0.1".split()
+        options = f"--name {name} --ram {ram_bytes} --disk {disk_bytes} --listen 127.0.0.1".split()
         options += os.environ.get("HANDOFF_NODE_OPTIONS", "").split()
         subprocess.Popen(
             ["rostrum", "node", *space, *options, "--data-dir", setup.directory / name]
