@@ -146,3 +146,21 @@ the time, and no dynamic budget was built.
 Nothing else moved the saturated rate: `SCHED_BATCH` for transfer threads gave 20.4 GB/s, two streams per object 19.7, a
 64 KiB receive buffer 19.5, and verification in batches of 32 MiB 20.9. The final three rounds gave 21.6 GB/s beside raw
 TCP's 21.4 and Mooncake's 12.1, so twice Mooncake's rate is 13% above what TCP alone reaches here.
+
+## Counts after the new data path
+
+Nothing was changed for these targets in 0.4. Only counts were reliable, because other work kept the load average at 90 to 530 on 32 cores. These are per hand-off of `bench handoff --nodes 3`,
+acknowledgement and idle traffic included, from `perf stat` of two run lengths. Each pair ran once.
+
+| 0.3, then 0.4 | CPU, ms | Context switches | System calls |
+| --- | --- | --- | --- |
+| 4 KiB | 3.2, 3.9 | 67, 69 | 180, 186 |
+| 1 MB | 4.8, 6.0 | 79, 91 | 246, 289 |
+| 30 MB | 34, 38 | 242, 267 | 1,620, 1,990 |
+| 300 MB | 233, 253 | 577, 855 | 4,940, 7,880 |
+
+A second run, by thread, confirmed the direction but not the last figure. At 1 MB, the data threads send 4.5 more messages and the transfer threads make 5 calls of `getsockopt`. At 300 MB, those are 59 messages and 315 calls, one for each chunk,
+and the data thread now sends the requests for chunks. The calls that move the payload are about the same.
+
+Beside SST, the paced case took 0.61 and 0.56 CPU-s/GB against 0.56 and 0.66, and both systems' hand-offs were starved of cores. So neither half of that target is shown. At a load average of about 100, 1 MB took
+2.9 ms against 0.85, and 4 KiB 1.9 ms against 0.31. Removing the extra messages cannot close those gaps; [only a record that is logged during the transfer could](small-object-latency.md#what-remains).
