@@ -23,6 +23,23 @@ benchmarks/batched_reads.py: 4 nodes on one machine, shuffled 4 KiB arrays, one 
 Three later runs, at a load average near 70, with 2,048 keys per call: 49,000 to 58,000 a second in the first epoch, and 56,000 to 81,000
 in later ones. The target is therefore met only in the best runs. With 64 keys per call the rate is 36,000 to 40,000.
 
+## What remains
+
+CPU time for each key of a later epoch, at a load average of 180: 3 µs on the calling thread, half of it the caller's own loop; 3 µs on the client's helpers; 3 µs on the
+reader's node; and 2.5 µs on the three others. Perfect overlap would allow 300,000 reads a second, but the wall time is 10 µs, the sum of the first three. A trace shows why: the four batches
+of a call advance in step, so the first reply arrives only after about half of the call, and the caller's loop overlaps nothing. In the first epoch the reader's node needs 6.6 µs.
+
+| Tried, alternating, medians of 7 at a load average of 170 and of 400 | Thousand reads a second |
+|---|---|
+| Four batches of 512 keys | 69, 64 |
+| Batches of 256, four at a time | 77, 72 |
+| Batches of 128, four at a time | 68, 68 |
+| Batches of 512, two at a time | 66 |
+| Without Python's garbage collector | 70, 70 |
+
+Smaller batches gain a tenth on four nodes, but double the requests to each shard, of which a large space has many, so they were not kept. What should help is to request
+the next call's keys while the caller processes this one's, as the workers of a `DataLoader` do.
+
 ## Later epochs
 
 The reader's node caches what it fetches, including objects that are stored inline in their records, so a later epoch that fits in RAM
