@@ -127,7 +127,9 @@ void GetSelection(ReaderEngine& engine, VariableBase& variable, void* data,
 #endif
 
 adios2::MinVarInfo* ListBlocks(ReaderEngine& engine, const VariableBase& variable, size_t step) {
-  return engine.GetHandler().FindVariable(variable).DescribeBlocks(step).release();
+  auto* list = new adios2::MinVarInfo(engine.GetHandler().FindVariable(variable).DescribeBlocks());
+  list->Step = step;
+  return list;  // ADIOS2 deletes it.
 }
 
 bool GetMinMax(ReaderEngine& engine, const VariableBase& variable, size_t /*step*/,

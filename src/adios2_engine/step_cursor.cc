@@ -53,7 +53,7 @@ void StepCursor::Subscribe() {
   const auto start_time = std::chrono::steady_clock::now();
   const std::chrono::duration<double> open_timeout(connection_.open_timeout());
   while (!HasWriterOrSteps()) {
-    if (std::chrono::steady_clock::now() - start_time > open_timeout) {
+    if (open_timeout.count() >= 0 && std::chrono::steady_clock::now() - start_time > open_timeout) {
       connection_.ThrowError("stream \"" + connection_.stream() +
                              "\" has no unread step, and no writer has opened it within "
                              "OpenTimeoutSecs");

@@ -57,10 +57,11 @@ adios2::MinMaxStruct MergeMinMax(adios2::DataType type, const IndexedBlock* firs
 
 }  // namespace
 
-std::unique_ptr<adios2::MinVarInfo> IndexedVariable::DescribeBlocks(size_t step) {
-  auto info = std::make_unique<adios2::MinVarInfo>(
+const adios2::MinVarInfo& IndexedVariable::DescribeBlocks() {
+  if (block_list) return *block_list;
+  adios2::MinVarInfo* info = &block_list.emplace(
       blocks.front().count.size(), reader_shape.empty() ? nullptr : reader_shape.data());
-  info->Step = step;
+  info->Step = 0;
   info->IsValue = kind == ShapeID::GlobalValue;
   info->WasLocalValue = kind == ShapeID::LocalValue;
   info->IsReverseDims = is_reversed && info->Dims > 1;
@@ -82,7 +83,7 @@ std::unique_ptr<adios2::MinVarInfo> IndexedVariable::DescribeBlocks(size_t step)
     info->Shape = reinterpret_cast<const size_t*>(shape.front());
     info->Dims = 1;
   }
-  return info;
+  return *info;
 }
 
 adios2::MinMaxStruct IndexedVariable::ComputeMinMax() const {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <map>
-#include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,8 +27,11 @@ struct IndexedVariable {
   bool is_reversed = false;  // The writer and the reader have different orders.
   std::vector<IndexedBlock> blocks;
 
+  // ADIOS2 asks for it at each block selection.
+  std::optional<adios2::MinVarInfo> block_list;
+
   // The result points to this object. Without statistics, minima and maxima are 0.
-  std::unique_ptr<adios2::MinVarInfo> DescribeBlocks(size_t step);
+  const adios2::MinVarInfo& DescribeBlocks();
   adios2::MinMaxStruct ComputeMinMax() const;
 };
 

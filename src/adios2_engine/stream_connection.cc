@@ -10,6 +10,7 @@ namespace rostrum::adios2_engine {
 namespace {
 
 constexpr double kDefaultOpenTimeoutSeconds = 60;
+constexpr double kDefaultConnectTimeoutSeconds = 60;
 
 std::string ToLowerCase(std::string text) {
   for (char& character : text) character = std::tolower(static_cast<unsigned char>(character));
@@ -70,8 +71,9 @@ std::optional<int64_t> Parameters::GetInteger(const std::string& name) const {
 std::optional<double> Parameters::GetSeconds(const std::string& name) const {
   const std::optional<std::string> text = GetText(name);
   if (!text) return std::nullopt;
-  if (const auto seconds = ParseNumber<double>(*text); seconds > 0) return seconds;
-  ThrowParameterError(name, *text, "a positive number of seconds");
+  const auto seconds = ParseNumber<double>(*text);
+  if (!seconds) ThrowParameterError(name, *text, "a number of seconds");
+  return *seconds < 0 ? ROSTRUM_NO_TIMEOUT : *seconds;
 }
 
 std::optional<bool> Parameters::GetFlag(const std::string& name) const {
@@ -101,8 +103,8 @@ StreamConnection::StreamConnection(const adios2::core::IO& io, const std::string
   });
   rostrum_client* client = nullptr;
   CheckStatus(rostrum_connect(parameters_.GetText("Space").value_or("").c_str(),
-                              parameters_.GetText("Node").value_or("").c_str(), open_timeout_,
-                              &client));
+                              parameters_.GetText("Node").value_or("").c_str(),
+                              timeout_ < 0 ? kDefaultConnectTimeoutSeconds : timeout_, &client));
   client_.reset(client);
 }
 

@@ -23,7 +23,7 @@ class Parameters {
 
   std::optional<std::string> GetText(const std::string& name) const;
   std::optional<int64_t> GetInteger(const std::string& name) const;
-  std::optional<double> GetSeconds(const std::string& name) const;
+  std::optional<double> GetSeconds(const std::string& name) const;  // Negative means no limit.
   std::optional<bool> GetFlag(const std::string& name) const;
 
  private:
@@ -41,7 +41,7 @@ class StreamConnection {
   const std::string& stream() const { return stream_; }
   rostrum_client* client() const { return client_.get(); }
   double open_timeout() const { return open_timeout_; }
-  double timeout() const { return timeout_; }  // Of each call after Open.
+  double timeout() const { return timeout_; }  // Of each call to the space.
   bool is_column_major() const { return is_column_major_; }
 
   // Throws std::runtime_error with `problem` and the file name.

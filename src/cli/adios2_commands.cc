@@ -101,6 +101,14 @@ Result<std::string> ReadAdios2Version(const std::filesystem::path& prefix) {
   return version;
 }
 
+// The package directory of ADIOS2's wheel has it at its top.
+std::filesystem::path FindCoreLibrary(const std::filesystem::path& prefix) {
+  for (const char* path : {"lib64/libadios2_core.so", "libadios2_core.so"}) {
+    if (std::filesystem::exists(prefix / path)) return prefix / path;
+  }
+  return prefix / "lib/libadios2_core.so";
+}
+
 // Replaces `output` atomically, because running programs may have mapped it.
 Status CompileLibrary(const std::vector<std::string>& arguments,
                       const std::filesystem::path& output) {
@@ -143,10 +151,8 @@ Status BuildEngine(const std::filesystem::path& prefix) {
     arguments.push_back(source);
   }
   // The program has loaded its own libadios2_core before the engine, which has no path to one.
-  const bool uses_lib64 = std::filesystem::exists(prefix / "lib64/libadios2_core.so");
-  arguments.insert(arguments.end(), {prefix / (uses_lib64 ? "lib64" : "lib") / "libadios2_core.so",
-                                     libraries / "librostrum.so", "-Xlinker", "-rpath", "-Xlinker",
-                                     libraries, "-ldl"});
+  arguments.insert(arguments.end(), {FindCoreLibrary(prefix), libraries / "librostrum.so",
+                                     "-Xlinker", "-rpath", "-Xlinker", libraries, "-ldl"});
   const std::filesystem::path engine =
       paths->output_directory / fmt::format("{}{}.so", kEngineFilePrefix, *version);
   ROSTRUM_RETURN_IF_ERROR(CompileLibrary(arguments, engine));

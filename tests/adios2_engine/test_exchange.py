@@ -105,7 +105,7 @@ def test_write_replaces_the_steps_of_an_earlier_job(workspace):
     wait_until_retired(workspace)
 
     # The consumed stream is no empty result for the next job's reader.
-    late_reader = workspace.start_exchange("read", "data.bp", 1, output="none", OpenTimeoutSecs=2)
+    late_reader = workspace.start_exchange("read", "data.bp", 1, output="none", OpenTimeoutSecs=0)
     assert "no writer has opened it within OpenTimeoutSecs" in late_reader.wait_for_failure()
     reader = workspace.start_exchange(
         "read", "data.bp", READER_COUNT, output="next", OpenTimeoutSecs=300
@@ -125,6 +125,21 @@ def test_writer_and_reader_resume_after_exits_without_close(workspace):
     assert_same_lines(workspace.read_outputs("actual"), expected)
 
 
+def test_running_reader_receives_replaced_steps_again(workspace):
+    workspace.run_exchange("write", "data.bp", 2, abort_step=3)
+    reader = workspace.start_exchange("read", "data.bp", READER_COUNT, output="actual")
+    wait_until_retired(workspace)
+    workspace.run_exchange("append", "data.bp", 3, steps=3, AppendAfterSteps=1)
+    reader.wait_for_success()
+    assert list_steps(workspace, "actual") == [0, 1, 2, 1, 2, 3]
+
+
+def test_stream_without_steps_ends(workspace):
+    workspace.run_exchange("write", "data.bp", 2, steps=0)
+    workspace.run_exchange("read", "data.bp", READER_COUNT, output="actual")
+    assert list_steps(workspace, "actual") == []
+
+
 def test_replaced_writer_is_fenced(workspace):
     old_writer = workspace.start_exchange("write", "data.bp", 1, pause_step=2, pause_file="pause")
     workspace.wait_for_pause(old_writer, "pause", 1)
@@ -137,7 +152,7 @@ def test_replaced_writer_is_fenced(workspace):
 
 def test_each_reader_group_receives_every_step(workspace):
     workspace.run_exchange("write", "data.bp", 2, ReaderGroups="plot, statistics")
-    unlisted_reader = workspace.start_exchange("read", "data.bp", 1, output="none")
+    unlisted_reader = workspace.start_exchange("read", "data.bp", 2, output="none")
     assert "ReaderGroups does not list" in unlisted_reader.wait_for_failure()
     first_output = read_stream(workspace, "first", ReaderGroup="plot")
     assert_same_lines(read_stream(workspace, "second", ReaderGroup="statistics"), first_output)

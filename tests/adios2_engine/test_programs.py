@@ -48,7 +48,7 @@ def test_unsupported_calls_raise_errors_that_name_the_cause(workspace):
     outcomes = dict(json.loads(line) for line in lines if line.startswith("["))
     for label, expected in {
         "parameter": 'parameter AsyncWrite is "perhaps"',
-        "node": "n9",
+        "space": '/none"',
         "random access": "does not support Mode::ReadRandomAccess",
         "no step": "NotReady",
         "early end": "EndStep was called without BeginStep",

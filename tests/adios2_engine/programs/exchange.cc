@@ -401,33 +401,38 @@ void RunCommand(adios2::ADIOS& adios, Context& context, const std::vector<std::s
   }
 }
 
-}  // namespace
-
-int main(int argc, char** argv) {
-  Context context;
+template <typename... Communicator>
+int RunAndReport(Context& context, const std::vector<std::string>& arguments,
+                 Communicator... communicator) {
   try {
-#if ADIOS2_USE_MPI
-    MPI_Init(&argc, &argv);
-    int rank = 0;
-    int size = 0;
-    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    MPI_Comm_size(MPI_COMM_WORLD, &size);
-    // The engine must use this communicator, whose ranks differ from the launcher's.
-    MPI_Comm reversed = MPI_COMM_NULL;
-    MPI_Comm_split(MPI_COMM_WORLD, 0, -rank, &reversed);
-    context.rank = size - 1 - rank;
-    context.size = size;
-    {
-      adios2::ADIOS adios(reversed);
-      RunCommand(adios, context, {argv, argv + argc});
-    }
-    MPI_Finalize();
-#else
-    adios2::ADIOS adios;
-    RunCommand(adios, context, {argv, argv + argc});
-#endif
+    adios2::ADIOS adios{communicator...};
+    RunCommand(adios, context, arguments);
+    return 0;
   } catch (const std::exception& error) {
     std::cerr << error.what() << std::endl;
     return 1;
   }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  Context context;
+#if ADIOS2_USE_MPI
+  MPI_Init(&argc, &argv);
+  int rank = 0;
+  int size = 0;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &size);
+  // The engine must use this communicator, whose ranks differ from the launcher's.
+  MPI_Comm reversed = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, 0, -rank, &reversed);
+  context.rank = size - 1 - rank;
+  context.size = size;
+  const int exit_code = RunAndReport(context, {argv, argv + argc}, reversed);
+  MPI_Finalize();  // It returns only if an error has reached every rank.
+  return exit_code;
+#else
+  return RunAndReport(context, {argv, argv + argc});
+#endif
 }

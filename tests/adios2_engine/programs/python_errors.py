@@ -26,7 +26,7 @@ def print_outcome(label, function):
 
 
 print_outcome("parameter", lambda: open_engine("parameter", Mode.Write, AsyncWrite="perhaps"))
-print_outcome("node", lambda: open_engine("node", Mode.Write, Node="n9", OpenTimeoutSecs="1"))
+print_outcome("space", lambda: open_engine("space", Mode.Write, Space="none", CallTimeoutSecs="0"))
 writer_io, writer = open_engine("writer", Mode.Write)
 print_outcome("random access", lambda: open_engine("random access", Mode.ReadRandomAccess))
 reader_io, reader = open_engine("reader", Mode.Read)
