@@ -1,5 +1,6 @@
 // Restarts and repairs of a full space must not renew the next stage's reserve, or each would let
 // puts take more of the capacity for repair.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/system/invariant_checker.h"
@@ -12,7 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-enum class ReserveRestart : uint8_t { kResume, kRollingKill, kRollingStop };
+enum class ReserveRestart : uint8_t { kResume, kRollingKill, kRollingStop, kKillsBesidePuts };
 
 class ReserveTest : public testing::TestWithParam<ReserveRestart> {
  protected:
@@ -31,7 +32,30 @@ class ReserveTest : public testing::TestWithParam<ReserveRestart> {
     return name_count_ - first_index;
   }
 
+  // Producers retry all the time, and a node is killed soon after the last one's repair.
+  void KillNodesBesidePuts() {
+    TaskGroup producers;
+    for (SimulatedHost& host : space_.hosts()) producers.Spawn(PutContinuously(host));
+    for (SimulatedHost& host : space_.hosts()) {
+      space_.CrashNode(host);
+      space_.StartNode(host);
+      loop_.RunFor(3s);
+    }
+    loop_.RunFor(10s);
+  }
+
+  Task<> PutContinuously(SimulatedHost& host) {
+    SimulatedClient client(space_, promises_);
+    client.PinToHost(host);
+    while (true) {
+      const Status status =
+          co_await client.PutObject(fmt::format("queue/{}", name_count_++), 16 * kKiB);
+      if (!status.ok()) co_await Sleep(loop_, 100ms);
+    }
+  }
+
   void RestartNodes() {
+    if (GetParam() == ReserveRestart::kKillsBesidePuts) return KillNodesBesidePuts();
     for (SimulatedHost& host : space_.hosts()) {
       if (GetParam() == ReserveRestart::kRollingKill) {
         space_.CrashNode(host);
@@ -69,7 +93,8 @@ TEST_P(ReserveTest, RestartsLeaveTheCapacityForRepairAndForTheNextStage) {
     ASSERT_TRUE(loop_.RunTask(session.Call(request, request.timeout)).ok());
   }
   ASSERT_GT(FillSpace(), 50);
-  for (int round = 0; round < 8; ++round) {
+  const bool has_puts_during_restarts = GetParam() == ReserveRestart::kKillsBesidePuts;
+  for (int round = 0; round < (has_puts_during_restarts ? 16 : 8); ++round) {
     RestartNodes();
     FillSpace();
   }
@@ -78,13 +103,19 @@ TEST_P(ReserveTest, RestartsLeaveTheCapacityForRepairAndForTheNextStage) {
     total.used_bytes += host.process->store->GetCapacityUsage().used_bytes;
     total.limit_bytes += host.process->store->GetCapacityUsage().limit_bytes;
   }
+  if (has_puts_during_restarts) {
+    // A known issue: puts fill two restarted nodes before the third has moved its excess to them.
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(total.used_bytes, total.limit_bytes), "total.limit_bytes");
+    return;
+  }
   EXPECT_LE(total.used_bytes, total.limit_bytes);
   EXPECT_TRUE(loop_.RunTask(client_.PutObject("memory/0", 16 * kKiB)).ok());
 }
 
 INSTANTIATE_TEST_SUITE_P(Restarts, ReserveTest,
                          testing::Values(ReserveRestart::kResume, ReserveRestart::kRollingKill,
-                                         ReserveRestart::kRollingStop));
+                                         ReserveRestart::kRollingStop,
+                                         ReserveRestart::kKillsBesidePuts));
 
 }  // namespace
 }  // namespace rostrum::simulation
