@@ -36,7 +36,7 @@ FetchPath::~FetchPath() {
   if (const std::optional<uint8_t> adapter_index = route().adapter_index) {
     if (!HasAnswered()) {
       if (busy_time_ >= services_.tunables.observation_time / 2 || !error_.ok())
-        services_.routes.RecordSilentAdapter(route().source, *adapter_index);
+        services_.routes.RecordSilentAdapter(route().source, *adapter_index, start_time_);
       return;  // Its rate says nothing about the other adapters.
     }
     history_.silent_adapters.erase(*adapter_index);
@@ -152,6 +152,7 @@ void FetchPath::UpdateProgress() {
   }
   busy_time_ += elapsed;
   received_bytes_ += new_bytes;
+  if (new_bytes > 0 && !route().relay) history_.last_receive_time = now;
   listener_.RecordReceivedBytes(new_bytes);
   // Bytes arrive in large packets, so the rates are averaged over at least a chunk per connection.
   bytes_per_connection_ += static_cast<double>(new_bytes) / busy_count;

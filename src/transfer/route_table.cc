@@ -52,6 +52,12 @@ std::vector<SlowPath> RouteTable::ListSlowPaths() const {
         !loop_.HasPassed(history.last_clear_win_time + tunables_.route_lifetime / 4)) {
       paths.push_back(*history.slow_path);
     }
+    for (const auto& [index, adapter] : history.silent_adapters) {
+      // One silence may be a lost handshake.
+      if (adapter.evidence_count > 1 &&
+          !loop_.HasPassed(adapter.last_evidence_time + tunables_.route_lifetime))
+        paths.push_back({.source = source, .silent_adapter_index = index});
+    }
   }
   return paths;
 }
@@ -64,17 +70,23 @@ std::vector<Route> RouteTable::ListDirectRoutes(NodeId source, size_t adapter_co
   std::vector<Route> silent_routes;
   for (size_t offset = 0; offset < adapter_count; ++offset) {
     const auto index = static_cast<uint8_t>((rotation % adapter_count + offset) % adapter_count);
-    const auto backoff = silent_adapters.find(index);
+    const auto adapter = silent_adapters.find(index);
     const bool is_silent =
-        backoff != silent_adapters.end() && !loop_.HasPassed(backoff->second.end_time);
+        adapter != silent_adapters.end() && !loop_.HasPassed(adapter->second.backoff.end_time);
     (is_silent ? silent_routes : routes).push_back({.source = source, .adapter_index = index});
   }
   return routes.empty() ? silent_routes : routes;
 }
 
-void RouteTable::RecordSilentAdapter(NodeId source, uint8_t adapter_index) {
-  TrialBackoff& backoff = GetHistory(source).silent_adapters[adapter_index];
+void RouteTable::RecordSilentAdapter(NodeId source, uint8_t adapter_index, TimePoint start_time) {
+  SourceHistory& history = GetHistory(source);
+  SilentAdapter& adapter = history.silent_adapters[adapter_index];
+  TrialBackoff& backoff = adapter.backoff;
   if (!loop_.HasPassed(backoff.end_time)) return;  // A concurrent transfer has reported it.
+  if (history.last_receive_time > start_time) {
+    ++adapter.evidence_count;
+    adapter.last_evidence_time = loop_.GetTime();
+  }
   ExtendBackoff(backoff, kLongTransferFactor * tunables_.observation_time);
   backoff.end_time = std::min(backoff.end_time, loop_.MakeDeadline(tunables_.route_lifetime / 2));
 }

@@ -18,6 +18,12 @@ struct TrialBackoff {
   TimePoint end_time;
 };
 
+struct SilentAdapter {
+  TrialBackoff backoff;
+  uint32_t evidence_count = 0;  // The silences during which another adapter received.
+  TimePoint last_evidence_time;
+};
+
 // What a node has learned about the paths from one source.
 struct SourceHistory {
   uint64_t connection_count = 2;  // The second covers the retransmission timeouts of the first.
@@ -25,7 +31,8 @@ struct SourceHistory {
   Duration min_round_trip_time{};
   // When a direct connection was last silent or refused, by Route::adapter_index.
   std::map<std::optional<uint8_t>, TimePoint> last_failure_times;
-  std::map<uint8_t, TrialBackoff> silent_adapters;
+  std::map<uint8_t, SilentAdapter> silent_adapters;
+  TimePoint last_receive_time;
   std::vector<NodeId> relays;         // Those whose detours won.
   std::optional<SlowPath> slow_path;  // The evidence of the wins. It outlasts the relays.
   TimePoint last_win_time;
@@ -74,7 +81,8 @@ class RouteTable {
   // Returns the direct routes from `source` over `adapter_count` adapters, except those that have
   // lately been silent while others were not. `rotation` selects the first.
   std::vector<Route> ListDirectRoutes(NodeId source, size_t adapter_count, uint64_t rotation);
-  void RecordSilentAdapter(NodeId source, uint8_t adapter_index);
+  // The adapter has not answered since `start_time`.
+  void RecordSilentAdapter(NodeId source, uint8_t adapter_index, TimePoint start_time);
 
   // True if this node receives at about its peak rate.
   bool IsLinkFull() const;

@@ -66,6 +66,19 @@ def test_node_continues_without_an_adapter_and_uses_it_after_its_repair(space, a
     wait_until_adapter_is_used(cluster, network, adapter_index)
 
 
+def test_status_names_a_failed_adapter(space):
+    cluster, network = space
+    writer, reader = map(network.connect, cluster.nodes[:2])
+    fail_adapter(cluster.nodes[0], 1)
+
+    def is_adapter_named():
+        hand_off(writer, reader)
+        problems = cluster.get_status(check=False)["problems"]
+        return any('"n0"' in text and "adapter 2 of --listen" in text for text in problems)
+
+    cluster.wait_until(is_adapter_named)
+
+
 def test_node_restarts_and_serves_a_remote_client_without_its_first_adapter(space):
     cluster, network = space
     node = cluster.nodes[0]

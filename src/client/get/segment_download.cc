@@ -7,7 +7,8 @@
 namespace rostrum::client {
 namespace {
 
-constexpr uint32_t kStreamCount = 4;
+// Some streams wait for relays that are still fetching, or that serve many readers.
+constexpr uint32_t kStreamCount = 8;
 // From this attempt on, the client may be unable to reach the holders, or a relay may have cached
 // wrong bytes. So the attempts alternate between relays and holders.
 constexpr uint32_t kFirstAlternatingAttempt = 3;

@@ -23,6 +23,10 @@ struct ReportedPath {
 };
 
 std::string DescribePathRates(const SlowPath& path) {
+  if (path.silent_adapter_index) {
+    return fmt::format("nothing arrives on adapter {} of --listen, and the others carry the chunks",
+                       *path.silent_adapter_index + 1);
+  }
   return fmt::format("a direct connection carries {} per second, and one through a relay {}",
                      FormatSize(path.direct_bytes_per_second),
                      FormatSize(path.detour_bytes_per_second));

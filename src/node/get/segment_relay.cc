@@ -9,6 +9,7 @@ namespace rostrum {
 namespace {
 
 constexpr size_t kTreeFanOut = 4;
+constexpr int kMaxSegmentAttemptCount = 3;
 
 // The order of two nodes depends only on the object, and a relay fetches only from an earlier one.
 // So relays cannot wait for each other, even if their maps differ.
@@ -99,7 +100,19 @@ Task<> SegmentRelay::FetchSegment(std::shared_ptr<Copy> copy, CacheSegmentReques
   std::swap(holders.front(), holders[request.segment_index % holders.size()]);
   options.source_offset = {request.object.id,
                            GetSegment(request.object, request.segment_index).first_chunk_index};
-  const Status status = co_await transfer_.Fetch(copy, options);
+  // Every relay fetches at once, so connections time out in the queue of a holder's link. A failed
+  // segment would cost all readers another round, and more connections would lengthen the queue. So
+  // the first attempts name their chunks, which uses one holder at a time and no detour.
+  const auto is_responsive = [this](NodeId holder) { return view_.IsResponsive(holder); };
+  Status status;
+  for (int attempt_count = 1; attempt_count <= kMaxSegmentAttemptCount; ++attempt_count) {
+    options.chunk_indexes.clear();
+    if (attempt_count < kMaxSegmentAttemptCount)
+      options.chunk_indexes = ListMissingChunks(*copy, options);
+    status = co_await transfer_.Fetch(copy, options);
+    if (status.code() != ErrorCode::kUnavailable || std::ranges::none_of(holders, is_responsive))
+      break;
+  }
   // The removal fails the reads that wait for the missing chunks.
   if (!status.ok()) store_.RemoveCopy(copy->GetDescriptor().id);
 }

@@ -273,9 +273,13 @@ TEST_P(ChunkFetcherTest, AFailedAdapterIsAvoidedUntilItRecovers) {
     delayed_count += seconds > 0.08 ? 1 : 0;
   }
   EXPECT_LE(delayed_count, 5);
+  const std::vector<SlowPath> paths = nodes_[kReader].transfer.ListSlowPaths();
+  ASSERT_EQ(paths.size(), 1);
+  EXPECT_EQ(paths.front().silent_adapter_index, GetParam());
   plane_.failed_adapters.clear();
   loop_.RunFor(15s);
   EXPECT_LT(RunBurst({{1, kReader}}), 0.2 / 3.5);
+  EXPECT_TRUE(nodes_[kReader].transfer.ListSlowPaths().empty());
 }
 
 TEST_P(ChunkFetcherTest, ASingleChunkArrivesOverTheLastWorkingAdapter) {
