@@ -37,7 +37,7 @@ class ReplicaService final : public ReplicaHolder {
         receiver_(rpc, view, store, transfer, claims_, verifier_, relocator_, rebalancer_,
                   inline_counters),
         flusher_(rpc, view, store, claims_),
-        dropper_(rpc, view, claims_, offerer_),
+        dropper_(rpc, view, store, claims_, offerer_),
         handlers_(rpc.dispatcher()) {
     handlers_.Register(this, &ReplicaService::HandleReplicateVersion);
     handlers_.Register(this, &ReplicaService::HandleGetRepairProgress);
@@ -46,6 +46,9 @@ class ReplicaService final : public ReplicaHolder {
     handlers_.Register(this, &ReplicaService::HandleLoadCopy);
     handlers_.Register(this, &ReplicaService::HandleCopyRead);
     handlers_.Register(this, &ReplicaService::HandleProbeCopies);
+    handlers_.Register<GetSentBytesRequest>([&transfer](const GetSentBytesRequest& /*request*/) {
+      return Result<uint64_t>(transfer.GetCounters().sent_bytes);
+    });
     handlers_.Register<VerifyCopyNotice>(
         [this](const VerifyCopyNotice& notice) { verifier_.VerifyCopy(notice.object); });
   }
