@@ -45,7 +45,9 @@ def main() -> None:
     arguments = parser.parse_args()
     with enter_empty_network(), tempfile.TemporaryDirectory(dir=TEST_DIRECTORY) as directory:
         ram = str(int(1.6 * arguments.size))
-        cluster = Cluster(Path(directory), arguments.readers + 2, rack_count=6, ram=ram, disk="16MB")
+        cluster = Cluster(
+            Path(directory), arguments.readers + 2, rack_count=6, ram=ram, disk="16MB"
+        )
         with open_shaped_network(cluster) as network, contextlib.closing(cluster):
             clients = {node: network.connect(node) for node in cluster.start().nodes}
             model = os.urandom(arguments.size)

@@ -10,19 +10,22 @@ namespace {
 // had when each was the last of its burst.
 constexpr uint32_t kMinWindowShareCount = 4;
 constexpr double kTargetWindowUtilization = 0.9;
+constexpr double kWindowProbeStep = 1.05;
 constexpr double kMaxWindowGrowthStep = 4;
 constexpr double kMaxWindowGrowthFactor = 256;
 
 }  // namespace
 
 std::optional<uint64_t> ReceiveWindow::UpdateShare(Share& share, const LinkScheduler::Load& load,
-                                                   TimePoint now) const {
+                                                   TimePoint now) {
   if (!last_loss_time_ || tunables_.queue_time == Duration::zero()) return std::nullopt;
   // A broadcast alone is faster without a window: its uploads delay the acknowledgements.
   if (now >= *last_loss_time_ + tunables_.window_lifetime || load.foreground_count == 0 ||
-      load.sustained_bytes_per_second == 0) {
-    return kUnlimitedBytes;
+      load.sustained_bytes_per_second == 0 ||
+      load.sustained_bytes_per_second > tunables_.max_window_bytes_per_second) {
+    return has_limited_ ? std::optional(kUnlimitedBytes) : std::nullopt;
   }
+  has_limited_ = true;
   UpdateGrowthFactor(share, load, now);
   const double seconds =
       ToSeconds(tunables_.queue_time) / std::max(load.connection_count, kMinWindowShareCount) +
@@ -47,6 +50,10 @@ void ReceiveWindow::UpdateGrowthFactor(Share& share, const LinkScheduler::Load& 
                                      kMaxWindowGrowthFactor);
     } else if (last_loss_time_ > start_time) {
       share.growth_factor = std::max(1.0, share.growth_factor / kMaxWindowGrowthStep);
+    } else {
+      // The window itself may have limited the sustained rate.
+      share.growth_factor =
+          std::min(share.growth_factor * kWindowProbeStep, kMaxWindowGrowthFactor);
     }
   }
   share.interval_start_time = now;

@@ -9,9 +9,9 @@
 
 namespace rostrum {
 
-// Bounds the bytes that all connections together have in flight to this node, once its link has
-// lost packets. TCP alone fills the link's queue until it overflows. Single connections and control
-// messages then stall for retransmission timeouts, which look like slow or cut paths.
+// Bounds the bytes that all connections together have in flight to this node, once its link, if
+// slow, has lost packets. TCP alone fills the link's queue until it overflows. Single connections
+// and control messages then stall for retransmission timeouts, which look like slow or cut paths.
 //
 // Each connection gets an equal share of what the link carries in `queue_time` and two round trips.
 // A share grows while the link is not full, because the queue is then elsewhere.
@@ -36,8 +36,7 @@ class ReceiveWindow {
     if (time > Duration::zero()) round_trip_time_ = std::min(time, round_trip_time_.value_or(time));
   }
   // Returns the window of a busy connection, or no value if no connection has ever needed one.
-  std::optional<uint64_t> UpdateShare(Share& share, const LinkScheduler::Load& load,
-                                      TimePoint now) const;
+  std::optional<uint64_t> UpdateShare(Share& share, const LinkScheduler::Load& load, TimePoint now);
 
  private:
   void UpdateGrowthFactor(Share& share, const LinkScheduler::Load& load, TimePoint now) const;
@@ -45,6 +44,7 @@ class ReceiveWindow {
   const TransferTunables& tunables_;
   std::optional<TimePoint> last_loss_time_;
   std::optional<Duration> round_trip_time_;
+  bool has_limited_ = false;
 };
 
 }  // namespace rostrum

@@ -32,6 +32,10 @@ struct TransferTunables {
   // for `window_lifetime`. Zero leaves that to TCP.
   Duration queue_time = std::chrono::milliseconds(GetTuningValue("ROSTRUM_QUEUE_MILLISECONDS", 10));
   Duration window_lifetime = std::chrono::minutes(5);
+  // A link that has sustained more has no window. Its queue holds enough packets for TCP's fast
+  // retransmission, and a window starves it whenever a host is descheduled for `queue_time`
+  // (journal/receive-window.md).
+  double max_window_bytes_per_second = 64e6;
 
   uint64_t max_detour_count = GetTuningValue("ROSTRUM_DETOURS", 4);  // Per fetch.
   // A detour passes its trial if it is this many times as fast as a direct connection.
@@ -62,9 +66,11 @@ struct TransferTunables {
               "the batch times must be positive, and 0 < check_interval <= observation_time <= "
               "route_lifetime"};
     }
-    if (queue_time < Duration::zero() || window_lifetime <= Duration::zero()) {
+    if (queue_time < Duration::zero() || window_lifetime <= Duration::zero() ||
+        max_window_bytes_per_second <= 0) {
       return {ErrorCode::kInvalidArgument,
-              "queue_time must not be negative, and window_lifetime must be positive"};
+              "queue_time must not be negative, and window_lifetime and "
+              "max_window_bytes_per_second must be positive"};
     }
     if (std::min({connection_bytes_per_second, min_background_share, trial_byte_share}) <= 0 ||
         min_detour_speedup <= 1) {

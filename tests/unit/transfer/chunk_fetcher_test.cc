@@ -238,6 +238,15 @@ TEST_P(ChunkFetcherTest, TheWindowGrowsIfAcknowledgementsQueueElsewhere) {
   EXPECT_LT(RunBurst(burst_), 1.3);
 }
 
+TEST_P(ChunkFetcherTest, AFastLinkThatLosesPacketsGetsNoWindow) {
+  for (FetcherNode& node : nodes_) node.transfer.SetLinkRate(4 * kFullRate);
+  plane_.queue_bytes = kFullRate / 50;
+  for (int burst = 0; burst < 3; ++burst) RunBurst(burst_);
+  plane_.queue_bytes.reset();
+  plane_.acknowledgement_delay = 50ms;
+  EXPECT_LT(RunBurst(burst_), 0.22);
+}
+
 TEST_P(ChunkFetcherTest, ASlowPathGetsADetourWhileOtherTransfersFillTheLink) {
   network_.SetPathRate(NodeId{1}, NodeId{kReader}, kFullRate / 20);
   // An earlier probe has failed.
