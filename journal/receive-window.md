@@ -36,7 +36,7 @@ full, and is off without a put or get.
 On 50 separate machines with 300 MB objects, the window cost a tenth to a quarter of a sender's rate (three runs against one): 292 against 323 MB/s on
 machines that kept their CPU time, and 195 against 255 on those that lost 30% to 50% of it. Their tunnels reorder packets, which turns the window on, and a machine that is
 descheduled for tens of milliseconds needs far more than 10 ms in flight. A receiver cannot tell reordering from loss, and a rate that the window limits confirms itself.
-Links above 64 MB/s therefore have no window, and a share grows by 5% per 100 ms on a link that looks full. Neither change was measured on separate machines.
+Links above 80 MB/s therefore have no window, and a share grows by 5% per 100 ms on a link that looks full. Neither change was measured on separate machines.
 Not built: turning the window off when reordering persists under it, or taking the losses from the sender, which sees duplicate acknowledgements.
 
 ## A put across a cut path

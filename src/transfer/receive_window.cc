@@ -22,7 +22,7 @@ std::optional<uint64_t> ReceiveWindow::UpdateShare(Share& share, const LinkSched
   // A broadcast alone is faster without a window: its uploads delay the acknowledgements.
   if (now >= *last_loss_time_ + tunables_.window_lifetime || load.foreground_count == 0 ||
       load.sustained_bytes_per_second == 0 ||
-      load.sustained_bytes_per_second > tunables_.max_window_bytes_per_second) {
+      load.peak_bytes_per_second > tunables_.max_window_bytes_per_second) {
     return has_limited_ ? std::optional(kUnlimitedBytes) : std::nullopt;
   }
   has_limited_ = true;

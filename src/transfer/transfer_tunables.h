@@ -32,10 +32,10 @@ struct TransferTunables {
   // for `window_lifetime`. Zero leaves that to TCP.
   Duration queue_time = std::chrono::milliseconds(GetTuningValue("ROSTRUM_QUEUE_MILLISECONDS", 10));
   Duration window_lifetime = std::chrono::minutes(5);
-  // A link that has sustained more has no window. Its queue holds enough packets for TCP's fast
+  // A link that has reached more has no window. Its queue holds enough packets for TCP's fast
   // retransmission, and a window starves it whenever a host is descheduled for `queue_time`
   // (journal/receive-window.md).
-  double max_window_bytes_per_second = 64e6;
+  double max_window_bytes_per_second = 80e6;
 
   uint64_t max_detour_count = GetTuningValue("ROSTRUM_DETOURS", 4);  // Per fetch.
   // A detour passes its trial if it is this many times as fast as a direct connection.
