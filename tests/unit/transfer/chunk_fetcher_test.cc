@@ -239,12 +239,13 @@ TEST_P(ChunkFetcherTest, TheWindowGrowsIfAcknowledgementsQueueElsewhere) {
 }
 
 TEST_P(ChunkFetcherTest, AFastLinkThatLosesPacketsGetsNoWindow) {
-  for (FetcherNode& node : nodes_) node.transfer.SetLinkRate(4 * kFullRate);
-  plane_.queue_bytes = kFullRate / 50;
-  for (int burst = 0; burst < 3; ++burst) RunBurst(burst_);
-  plane_.queue_bytes.reset();
+  for (FetcherNode& node : nodes_) node.transfer.SetLinkRate(8 * kFullRate);  // 105 MB/s.
+  for (int burst = 0; burst < 2; ++burst) RunBurst(burst_);
+  plane_.loss_probability = 0.05;
+  RunBurst(burst_);
+  plane_.loss_probability = 0;
   plane_.acknowledgement_delay = 50ms;
-  EXPECT_LT(RunBurst(burst_), 0.22);
+  EXPECT_LT(RunBurst(burst_), 0.11);
 }
 
 TEST_P(ChunkFetcherTest, ASlowPathGetsADetourWhileOtherTransfersFillTheLink) {
