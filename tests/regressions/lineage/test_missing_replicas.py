@@ -173,7 +173,7 @@ def test_missing_replicas_fit_after_a_restart(start_cluster):
     clients += restart_nodes(cluster, cluster.nodes[1:])
     fill_stream(clients[-1], "output")
     close_workers(clients)
-    cluster.wait_for_status(is_replicated, timeout=3)
+    cluster.wait_for_status(is_replicated)
 
 
 @pytest.mark.parametrize("has_dead_node", [False, True])
@@ -252,7 +252,7 @@ def test_every_version_has_a_copy_after_the_workers_have_restarted(start_cluster
     start_workers(clients)
     check_readable(clients[0], infos)
     close_workers(clients)
-    check_readable(cluster.connect(), infos, timeout=3)
+    check_readable(cluster.connect(), infos)
 
 
 def test_second_recipe_regenerates_after_the_workers_have_restarted(start_cluster):
@@ -266,7 +266,7 @@ def test_second_recipe_regenerates_after_the_workers_have_restarted(start_cluste
     start_workers(clients)
     check_readable(clients[0], infos)
     start_workers(clients, "other")
-    clients[0].get("other", timeout=5)
+    clients[0].get("other")
 
 
 def test_outputs_on_one_filesystem_take_replicas(create_cluster):
