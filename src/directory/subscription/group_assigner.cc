@@ -19,6 +19,9 @@ constexpr size_t kMaxPlanCount = 65536;
 constexpr size_t kMaxExpectedObjectCount = 64;
 constexpr size_t kMaxListedProblemCount = 8;
 
+// Each move of a transfer discards what has arrived.
+constexpr uint32_t kMaxMoveCount = 2;
+
 // From this size, a second transfer costs enough to need GroupTunables::min_gain.
 constexpr uint64_t kMinCostlyTransferBytes = kMiB;
 
@@ -101,14 +104,29 @@ void GroupAssigner::RecordProgress(MemberModel& member, const ReportMemberReques
     if (plans_.contains(object))
       schedule_.RecordArrival(RemovePlan(object).name, object, now - age);
   }
-  // A move has no effect if the version's event was on its way to this member.
   for (const BacklogOffer& offer : report.backlog_offers) {
     const auto plan = plans_.find(offer.first_object);
-    if (plan == plans_.end() || plan->second == member.id()) continue;
+    if (plan == plans_.end()) {
+      AdoptTransfer(member, offer);
+      continue;
+    }
+    // A move has no effect if the version's event was on its way to this member.
+    if (plan->second == member.id()) continue;
     PlannedTransfer transfer = RemovePlan(offer.first_object);
     transfer.move_count -= std::min(transfer.move_count, 1U);
     AddPlan(member, offer.first_object, std::move(transfer));
   }
+}
+
+// Its put has not asked for a plan, or has asked a former assigner.
+void GroupAssigner::AdoptTransfer(MemberModel& member, const BacklogOffer& offer) {
+  if (!offer.is_missing || offer.wait_time < tunables_.min_measurement_time ||
+      offer.byte_count < offer.version_count * kMinCostlyTransferBytes ||
+      offer.version_count == 0 || summary_.median.seconds_per_byte == 0 ||
+      member.link().transfers().size() >= kMaxExpectedObjectCount) {
+    return;
+  }
+  AddPlan(member, offer.first_object, {offer.name, offer.byte_count / offer.version_count});
 }
 
 bool GroupAssigner::AreSlowPathsCommon() const {
@@ -171,7 +189,9 @@ void GroupAssigner::AddPlan(MemberModel& member, ObjectId object, PlannedTransfe
   const MemberForecast forecast = member.Forecast(summary_.median, now);
   const double seconds = forecast.receive_backlog + size * forecast.speeds.seconds_per_byte;
   transfer.expiry = now + tunables_.probation_time + FromSeconds(8 * seconds);
-  transfer.tests_link = paths_.GetFailureCount(transfer.producer) == 0 &&
+  // Puts that a former assigner has planned may share the link.
+  transfer.tests_link = now >= schedule_known_time_ && !transfer.IsAdopted() &&
+                        paths_.GetFailureCount(transfer.producer) == 0 &&
                         !view_.IsDegraded(transfer.producer) &&
                         !IsInDomainOf(member, transfer.producer);
   member.AddPlan(object, std::move(transfer), now);
@@ -474,8 +494,10 @@ void GroupAssigner::MoveLateTransfers(MemberModel& source, std::vector<NameMove>
     MemberModel* const destination = ChooseTransferDestination(source, transfer, remaining_seconds);
     if (destination == nullptr) continue;
     const TransferTime time = link.MeasureTransfer(object, remaining_seconds, now);
-    paths_.RecordSlowTransfer(time.producer, source.description().node, object,
-                              time.seconds / static_cast<double>(time.size), /*weight=*/1, now);
+    if (!transfer.IsAdopted()) {
+      paths_.RecordSlowTransfer(time.producer, source.description().node, object,
+                                time.seconds / static_cast<double>(time.size), /*weight=*/1, now);
+    }
     moves.push_back({transfer.name, destination->id(), /*includes_backlog=*/true, object});
     RecordRelief(source);
     MovePlan(object, *destination);
@@ -486,7 +508,6 @@ void GroupAssigner::MoveLateTransfers(MemberModel& source, std::vector<NameMove>
 MemberModel* GroupAssigner::ChooseTransferDestination(MemberModel& source,
                                                       const PlannedTransfer& transfer,
                                                       double remaining_seconds) {
-  constexpr uint32_t kMaxMoveCount = 2;
   const TimePoint now = loop_.GetTime();
   if (transfer.move_count >= kMaxMoveCount) return nullptr;
   const auto size = static_cast<double>(transfer.size);
@@ -537,7 +558,8 @@ void GroupAssigner::MoveBacklog(MemberModel& source, const std::vector<BacklogOf
     // MoveLateTransfers knows better when a running transfer will end.
     const auto transfer = source.link().transfers().find(offer.first_object);
     const bool is_planned = transfer != source.link().transfers().end();
-    const bool is_missing = offer.is_missing && !(is_planned && transfer->second.is_running);
+    const bool is_missing = offer.is_missing && !(is_planned && transfer->second.is_running &&
+                                                  transfer->second.move_count < kMaxMoveCount);
     const double version_count = std::max(static_cast<double>(offer.version_count), 1.0);
     double source_finish = forecast.compute_backlog;
     if (is_missing) {

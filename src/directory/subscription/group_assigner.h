@@ -71,6 +71,7 @@ class GroupAssigner {
   void AddPlan(MemberModel& member, ObjectId object, PlannedTransfer transfer);
   PlannedTransfer RemovePlan(ObjectId object);
   void RecordProgress(MemberModel& member, const ReportMemberRequest& report);
+  void AdoptTransfer(MemberModel& member, const BacklogOffer& offer);
   // Otherwise one slow transfer may be chance, and a path needs further ones to count as slow.
   bool AreSlowPathsCommon() const;
   void RecordTransferTime(const MemberModel& member, const TransferTime& time);

@@ -68,9 +68,15 @@ std::vector<TransferTime> ReceiveLink::RecordProgress(const ReportMemberRequest&
     if (entry == transfers_.end() || entry->second.GetMissingBytes() == 0) return;
     PlannedTransfer& transfer = entry->second;
     // The node of the member to which a version moves may already hold it.
-    if (transfer.move_count > 0 && !transfer.is_running && received_bytes >= transfer.size) {
-      missing_bytes_ -= transfer.GetMissingBytes();
-      transfer.received_bytes = transfer.size;
+    const bool is_complete = received_bytes >= transfer.size;
+    if (transfer.IsAdopted() ? !transfer.is_running || is_complete
+                             : transfer.move_count > 0 && !transfer.is_running && is_complete) {
+      const uint64_t untimed_bytes =
+          std::clamp(received_bytes, transfer.received_bytes, transfer.size) -
+          transfer.received_bytes;
+      missing_bytes_ -= untimed_bytes;
+      transfer.received_bytes += untimed_bytes;
+      transfer.is_running = !is_complete;
       return;
     }
     AdvanceTransfer(transfer, received_bytes);
@@ -117,7 +123,8 @@ std::vector<TransferTime> ReceiveLink::RecordProgress(const ReportMemberRequest&
   if (reference_seconds_per_byte_ == 0) return times;
   for (const auto& [object, time] : completions) times.push_back(MeasureTransfer(object, 0, time));
   for (const auto& [object, transfer] : transfers_) {
-    const double seconds = transfer.is_running ? PredictOverdueRemainder(transfer, now) : 0;
+    const double seconds =
+        transfer.is_running && !transfer.IsAdopted() ? PredictOverdueRemainder(transfer, now) : 0;
     if (seconds > 0) times.push_back(MeasureTransfer(object, seconds, now));
   }
   return times;

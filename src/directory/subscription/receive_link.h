@@ -14,6 +14,8 @@ namespace rostrum {
 // A version that the assigner has planned for a member, until it has reached that member's node.
 struct PlannedTransfer {
   uint64_t GetMissingBytes() const { return size - received_bytes; }
+  // The assigner has only learnt of it from an offer, so its start is unknown and its size a mean.
+  bool IsAdopted() const { return producer == NodeId{}; }
 
   std::string name;
   uint64_t size = 0;

@@ -240,6 +240,21 @@ TEST_F(GroupBalancingTest, BusyLinkThatStallsGetsNoFurtherBursts) {
   EXPECT_LE(std::ranges::count(planned_nodes_, slow_node), 4 * 7);
 }
 
+// No assigner has planned these versions. A member's two take 25 s on the slow link, and 2 s on
+// another.
+TEST_F(GroupBalancingTest, UnplannedVersionsLeaveASlowLink) {
+  StartGroup(4, 0s);
+  for (auto& [node, rate] : link_rates_) rate = 12.5e6;
+  RunBursts(3, 8, 2'500'000);
+  ClearEvents();
+  link_rates_[GetNodeId(4)] = 1e6;
+  for (int index = 0; index < 8; ++index) CommitVersion(fmt::format("a/{}", index), 12'500'000);
+  loop_.RunFor(4s);
+  size_t event_count = 0;
+  for (const TestConsumer& consumer : consumers_) event_count += consumer.events.size();
+  EXPECT_EQ(event_count, 8);
+}
+
 // The put never reaches the idle member, whose node is in the producer's domain, before it commits.
 TEST_F(GroupBalancingTest, PlanThatHasNotStartedDoesNotKeepAMemberFromTakingABacklog) {
   StartCluster(6, /*shard_count=*/4, /*domain_count=*/4);
