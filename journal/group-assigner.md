@@ -66,9 +66,9 @@ I logged every plan, arrival and move of the assigner. Runs with a load average 
 | --- | --- | --- |
 | A [false suspicion](first-burst.md#the-remaining-false-suspicions) replaces the assigner in the first burst | Plans were lost, and objects that were still arriving moved to members that only looked idle | The suspicion is fixed. A new assigner after a real failure still starts without plans |
 | A stalled link is never overdue at 80% load | Each burst added 0.8 s of expected time, and 1.2 times that is a period. A link at a tenth got all four names in three bursts running | Fixed: only the bytes that were due count. In the simulator it gets at most two more bursts instead of three |
-| The backlog of an overloaded link is in the producers | A rank begins a put only after its previous one. Members with 1.14 and 1.2 s of transfers per 1 s period kept their names, since no forecast exceeded 1.2 even splits, while another was 40% busy. The simulated producers do not wait | **Open** |
-| A late put goes to a member that is idle only until its own burst | That member is late in the next burst, and passes a name on | **Open** |
-| A member in the producer's rack takes a second transfer | The last names of the first burst have no other choice, and never move. Each of 24 adds 4% to the 1.04 times the bytes of a run without any | **Open**; it needs an exchange of two names |
+| The backlog of an overloaded link is in the producers | A rank begins a put only after its previous one. Members with 1.14 and 1.2 s of transfers per 1 s period kept their names, since no forecast exceeded 1.2 even splits, while another was 40% busy. The simulated producers did not wait | Fixed by [the schedule of puts](transfer-progress.md) |
+| A late put goes to a member that is idle only until its own burst | That member is late in the next burst, and passes a name on | Likewise |
+| A member in the producer's rack takes a second transfer | The last names of the first burst have no other choice, and never move. Each of 24 adds 4% to the 1.04 times the bytes of a run without any | Fixed by an exchange of two names |
 
 | `uneven_campaigns.py`, worst hand-off from the sixth burst | Target | Listeners alone | With the changes to the assigner |
 | --- | --- | --- | --- |
@@ -77,7 +77,7 @@ I logged every plan, arrival and move of the assigner. Runs with a load average 
 | `slow-link`; one run, with the discount of the next section's second last row | About 2 s | 11.6 s | 7.2 s |
 | `even`; likewise | 1.05 times the bytes | 1.61 s, 1.17 | 0.92 s, 1.06 |
 
-A second benchmark ran beside some of the single runs. Both hand-off targets are still missed. With one of six links at a tenth, the others are 94% busy before any second transfer, so no member is idle and can take
+A second benchmark ran beside some of the single runs. Both hand-off targets were still missed, and [a model of progress](transfer-progress.md) has since replaced the overdue rule. With one of six links at a tenth, the others are 94% busy before any second transfer, so no member is idle and can take
 an object that is stuck, and a backlog hardly shrinks.
 
 I also tried moving a name from a link that had been busy for a whole even split to the member with the lowest product of load and time per byte. Two runs took 1.95
@@ -100,7 +100,7 @@ two producers are always slow. It shows the symptom of the 50 machines, although
 | **The same with a factor of exp(5 (noise - 0.2)), from 1 to 2** | 2.5% | Not counted |
 
 The second last row made real uneven links worse: 2.6 to 6.5 s in five runs, against 2.0 to 2.3 s. Overloaded links cause a noise of 0.1 to 0.15 themselves, and the
-tolerance then kept them overloaded. Hence the threshold. The change has not run on separate machines.
+tolerance then kept them overloaded. Hence the threshold. The rates are now measured [from progress](transfer-progress.md).
 
 ## Decisions
 

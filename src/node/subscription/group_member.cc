@@ -87,8 +87,9 @@ void GroupMember::OnChannelUpdate() {
   // The shard ignores the change for a version whose event it has already sent.
   std::erase_if(replans_, [this](const auto& replan) {
     const auto& [move, expiry] = replan;
-    if (!HasEvent(move)) return loop_.HasPassed(expiry);
-    FindChannel(move.name)->ReturnName(move.name, move.member, std::nullopt);
+    SubscriptionChannel* const channel = FindChannel(move.name);
+    if (channel == nullptr || !HasEvent(move)) return loop_.HasPassed(expiry);
+    channel->ReturnName(move.name, move.member, std::nullopt);
     return true;
   });
   for (SubscriptionChannel& channel : channels_ | std::views::values) {
