@@ -62,6 +62,7 @@ cost a second round, in which two relays served all readers.
 | A relay reads from one holder at a time, and tries again | 9.0, 4.6, 5.3 |
 | Only eight streams per client instead of four | 5.9, 5.7, 5.6 |
 | Both | 4.4, 4.6, 4.0 |
+| Both, at a load average of 400 to 530 | 5.2, 5.6, 4.6 |
 
 Background priority for the relays' fetches was slower: the first two readers use the holders directly, and held the segments back for 3 s. The first
 figures of all were wrong by up to 3 s, because the benchmark compared bytes while other readers waited for Python's lock.
