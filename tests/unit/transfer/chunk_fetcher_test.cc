@@ -238,6 +238,16 @@ TEST_P(ChunkFetcherTest, TheWindowGrowsIfAcknowledgementsQueueElsewhere) {
   EXPECT_LT(RunBurst(burst_), 1.3);
 }
 
+TEST_P(ChunkFetcherTest, AFastLinkThatLosesPacketsGetsNoWindow) {
+  for (FetcherNode& node : nodes_) node.transfer.SetLinkRate(8 * kFullRate);  // 105 MB/s.
+  for (int burst = 0; burst < 2; ++burst) RunBurst(burst_);
+  plane_.loss_probability = 0.05;
+  RunBurst(burst_);
+  plane_.loss_probability = 0;
+  plane_.acknowledgement_delay = 50ms;
+  EXPECT_LT(RunBurst(burst_), 0.11);
+}
+
 TEST_P(ChunkFetcherTest, ASlowPathGetsADetourWhileOtherTransfersFillTheLink) {
   network_.SetPathRate(NodeId{1}, NodeId{kReader}, kFullRate / 20);
   // An earlier probe has failed.
@@ -273,9 +283,13 @@ TEST_P(ChunkFetcherTest, AFailedAdapterIsAvoidedUntilItRecovers) {
     delayed_count += seconds > 0.08 ? 1 : 0;
   }
   EXPECT_LE(delayed_count, 5);
+  const std::vector<SlowPath> paths = nodes_[kReader].transfer.ListSlowPaths();
+  ASSERT_EQ(paths.size(), 1);
+  EXPECT_EQ(paths.front().silent_adapter_index, GetParam());
   plane_.failed_adapters.clear();
   loop_.RunFor(15s);
   EXPECT_LT(RunBurst({{1, kReader}}), 0.2 / 3.5);
+  EXPECT_TRUE(nodes_[kReader].transfer.ListSlowPaths().empty());
 }
 
 TEST_P(ChunkFetcherTest, ASingleChunkArrivesOverTheLastWorkingAdapter) {
