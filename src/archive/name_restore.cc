@@ -101,7 +101,7 @@ struct NameRestorer {
         const Result<Payload> payload = read_payload(version, buffer);
         ROSTRUM_RETURN_IF_ERROR(payload);
         Result<PutFuture> put = client::NameStateAccess::RestoreVersion(
-            client, name, *payload, version.version, version.metadata, options.call);
+            client, name, *payload, version.version, version.metadata, call_epoch, options.call);
         if (!put.ok() && !IsRestored(name, version)) return put.status();
         if (put.ok()) puts.push_back({*std::move(put), &name, &version});
         // A queue of large puts would outlast their timeouts.

@@ -214,13 +214,14 @@ Status client::NameStateAccess::ChangeStream(Client& client, std::string_view st
 Result<PutFuture> client::NameStateAccess::RestoreVersion(Client& client, std::string_view name,
                                                           const Payload& payload, Version version,
                                                           const VersionMetadata& metadata,
+                                                          Epoch call_epoch,
                                                           const CallOptions& call) {
   CallContext context(call);
   context.ExemptTransfers();
   auto put = CreatePut(*client.impl_, name, payload, {.step = metadata.step, .run = 0});
   ROSTRUM_RETURN_IF_ERROR(put);
   (*put)->SetStoredAttributes(metadata.attributes);
-  (*put)->set_restored_version(version);
+  (*put)->SetRestoredVersion(version, call_epoch);
   return client.impl_->GetAsyncPuts().Submit(std::move(*put), context);
 }
 

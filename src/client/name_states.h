@@ -30,10 +30,12 @@ struct NameStateAccess {
                                                const CallOptions& call);
   static Status ChangeStream(Client& client, std::string_view stream,
                              const session::StreamChange& change, const CallOptions& call);
-  // Like Client::PutAsync, for a version from an archive or a checkpoint.
+  // Like Client::PutAsync, for a version from an archive or a checkpoint. It fails if the
+  // stream was deleted after `call_epoch`.
   static Result<PutFuture> RestoreVersion(Client& client, std::string_view name,
                                           const Payload& payload, Version version,
-                                          const VersionMetadata& metadata, const CallOptions& call);
+                                          const VersionMetadata& metadata, Epoch call_epoch,
+                                          const CallOptions& call);
 };
 
 }  // namespace rostrum::client

@@ -300,7 +300,7 @@ Status PutOperation::SendInlineRequest(const std::shared_ptr<Connection>& connec
   request->header.predecessor_timestamp = ticket_->GetPredecessorTimestamp();
   request->timeout =
       std::max(call.GetRemainingTime(), attempt_count_ > 1 ? kMinCommitTimeout : Duration::zero());
-  request->call_epoch = connection->known_epoch();
+  request->call_epoch = restore_epoch_.value_or(connection->known_epoch());
 
   connection->DetectClosure();
   auto commit = PendingReply<session::PutReply>::Start(connection, *request);
@@ -341,8 +341,9 @@ Status PutOperation::SendCommit(PutReservation reservation, const CallContext& c
   // The wait for capacity and the write can outlast the shard's deduplication window.
   if (!may_have_committed_) header_.id = ticket_->RenewId();
   reservation.connection()->DetectClosure();
+  const Epoch call_epoch = restore_epoch_.value_or(reservation.connection()->known_epoch());
   auto commit = reservation.SendCommit(header_.id, ticket_->GetPredecessorTimestamp(),
-                                       commit_checksum_, timeout);
+                                       commit_checksum_, call_epoch, timeout);
   ROSTRUM_RETURN_IF_ERROR(commit);
   ticket_->MarkRequestSent(reservation.connection().get());
   commit_ = std::move(*commit);
@@ -380,13 +381,18 @@ PutOperation::Outcome PutOperation::EndAttempt(const Status& wait_status, const 
   Result<Received<session::PutReply>> reply = commit.TakeReply();
   const bool needs_newer_epoch = reply.ok() && reply->message.is_epoch_stale;
   if (reservation && needs_newer_epoch) {
-    if (!call.HasExpired() && SendCommit(*reservation, call).ok()) return std::nullopt;
+    if (!restore_epoch_ && !call.HasExpired() && SendCommit(*reservation, call).ok())
+      return std::nullopt;
     reservation->Abort();
   } else if (reservation) {
     reservation->MarkClosed();
   }
   reservation.reset();
   MarkAttemptEnded();
+  if (needs_newer_epoch && restore_epoch_) {
+    return MakeFinalError(MakeError(
+        ErrorCode::kNotFound, "the stream of {:?} was deleted during the import", header_.name));
+  }
   if (needs_newer_epoch) {
     reply =
         MakeError(ErrorCode::kUnavailable,

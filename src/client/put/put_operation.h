@@ -30,7 +30,11 @@ class PutOperation {
   void SetSource(ObjectMemory source) { source_ = std::move(source); }
   // For an import, whose attributes need not satisfy the rules for new ones.
   void SetStoredAttributes(std::string text) { header_.metadata.attributes = std::move(text); }
-  void set_restored_version(Version version) { header_.restored_version = version; }
+  // The put fails with kNotFound if its stream was deleted after `call_epoch`.
+  void SetRestoredVersion(Version version, Epoch call_epoch) {
+    header_.restored_version = version;
+    restore_epoch_ = call_epoch;
+  }
   // Makes the put restore the version of `object` instead of publishing a new one.
   void SetRegeneratedObject(ObjectId object, const RegenerationOptions& options) {
     header_.regenerated_object = object;
@@ -119,6 +123,7 @@ class PutOperation {
 
   const std::shared_ptr<Session> session_;
   session::PutHeader header_;
+  std::optional<Epoch> restore_epoch_;
   ObjectMemory source_;
   std::optional<uint64_t> source_checksum_;  // Set once `source_` is an immutable copy.
   uint64_t commit_checksum_ = 0;             // Of the last CommitPut.

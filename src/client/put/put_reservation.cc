@@ -133,10 +133,10 @@ Result<uint64_t> PutReservation::WriteSharedMemory(const ObjectMemory& source,
 
 Result<PendingReply<session::PutReply>> PutReservation::SendCommit(
     PutId final_id, std::optional<uint64_t> predecessor_timestamp, uint64_t checksum,
-    Duration timeout) {
+    Epoch call_epoch, Duration timeout) {
   return PendingReply<session::PutReply>::Start(
       connection(), session::CommitPutRequest{abort_guard_->put, checksum, timeout, final_id,
-                                              predecessor_timestamp, connection()->known_epoch()});
+                                              predecessor_timestamp, call_epoch});
 }
 
 }  // namespace rostrum::client

@@ -40,7 +40,8 @@ class PutReservation {
                                uint32_t attempt_number, CallContext& call);
   Result<PendingReply<session::PutReply>> SendCommit(PutId final_id,
                                                      std::optional<uint64_t> predecessor_timestamp,
-                                                     uint64_t checksum, Duration timeout);
+                                                     uint64_t checksum, Epoch call_epoch,
+                                                     Duration timeout);
 
  private:
   struct AbortGuard;

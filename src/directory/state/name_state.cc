@@ -127,6 +127,11 @@ Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
   NameRow& row = catalog.GetMutableName(name);
   row.latest_version = request.latest_version;
   if (request.history.empty()) return name;
+  // A paused worker can repeat its request after the restore, and must not undo a later rollback.
+  if (rules >= ShardRules::kRelease4 && version == request.latest_version &&
+      !row.details->rolled_back_versions.ranges.empty()) {
+    return name;
+  }
   row.sequences = history->sequences;
   row.steps = history->steps;
   if (!history->origins.empty()) catalog.ImportOrigins(name, history->origins);

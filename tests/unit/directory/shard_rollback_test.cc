@@ -489,6 +489,18 @@ TEST_F(ShardRollbackTest, RandomRepeatsNeitherCommitTwiceNorPassForCommitted) {
   }
 }
 
+TEST_F(ShardRollbackTest, RepeatedRestoreOfANameKeepsALaterRollback) {
+  DeclareStream("s", {.keep_last = 3});
+  for (const int64_t step : {1, 2}) PutStep(step);
+  RollBack(1);
+  for (const int64_t step : {2, 3}) PutStep(step);
+  const NameState name = reader.Read(ListNameStatesRequest{.pattern = "s/*"}).names.at(0);
+  RollBack(1);
+  ASSERT_TRUE(Apply(RestoreNameRequest{{}, "s/a", 4, 4, name.history, map.epoch}).ok());
+  ASSERT_EQ(PutStep(2), kOk);
+  EXPECT_EQ(LookUp("s/a", {.version = 1}).code(), kOk);
+}
+
 TEST_F(ShardRollbackTest, ImportKeepsTheStepsThatTheSecondReleaseForgot) {
   rules = ShardRules::kRelease2;
   for (int64_t index = 1; index <= 600; ++index) PutStep(index * index);
