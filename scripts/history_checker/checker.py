@@ -27,6 +27,7 @@ from history_checker.records import (
     match_names,
 )
 from history_checker.recovery_checks import check_recovered_history
+from history_checker.repeat_checks import RepeatChecker
 from history_checker.rules import RULES_FOR_COMPLETE_HISTORIES, Rule, Violation
 from history_checker.run_checks import RunChecker, expand_runs
 from history_checker.sequence_checks import check_sequences
@@ -42,6 +43,7 @@ _RESULTS_BY_OPERATION = {
     "get": _READ_RESULTS | {"invalid_argument"},  # See check_parts.
     "stat": _READ_RESULTS,
     "ack": _COMMON_RESULTS | {"lost", "not_found"},
+    "nack": _COMMON_RESULTS | {"lost"},
     "retire": _COMMON_RESULTS | {"lost", "not_found"},
     "subscribe": _COMMON_RESULTS | {"lost"},
     "poll": _COMMON_RESULTS | {"lost"},
@@ -116,10 +118,12 @@ def _find_violations(records: list[Record], options: CheckOptions) -> Iterator[V
         histories |= stream_histories
 
     subscription_checker = SubscriptionChecker(records, histories, tolerance_ns)
+    repeat_checker = RepeatChecker(records, tolerance_ns)
     polls = (record for record in records if record.operation == "poll")
     polls_by_subscription = group_records(polls, lambda poll: (poll.process, poll.subscription))
     for key, call in subscribe_calls.items():
         yield from subscription_checker.check_subscription(call, polls_by_subscription[key])
+        yield from repeat_checker.check_repeats(polls_by_subscription[key])
 
 
 def _build_name_histories(calls: list[Record], options: CheckOptions) -> dict[str, NameHistory]:

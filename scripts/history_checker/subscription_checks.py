@@ -64,9 +64,7 @@ class SubscriptionChecker:
         history = self._histories[event.name]
         expected_version = previous.get_versions().stop if previous else 1
         skipped = range(expected_version, event.version)
-        if event.version < expected_version:
-            yield Violation(Rule.EVENT_ORDER, event, previous)
-        elif skipped and (previous or not self._precedes_start(call, history, skipped[-1])):
+        if skipped and (previous or not self._precedes_start(call, history, skipped[-1])):
             if not call.group:
                 yield Violation(Rule.EVENT_GAP, event, previous or call)
             elif (

@@ -14,6 +14,7 @@ import time
 from pathlib import Path
 
 import pull_workload
+import queue_workload
 import stream_workload
 import workload
 from harness import make_environment, spawn_process
@@ -46,6 +47,7 @@ class CheckedRun:
 
     With `changes_streams`, each worker also runs a poller and the roles of stream_workload.
     With `pulls_backlog`, it also runs those of pull_workload.
+    With `uses_queues_and_steps`, it also runs those of queue_workload and step_workload.
     """
 
     def __init__(
@@ -56,6 +58,7 @@ class CheckedRun:
         call_timeout=CALL_TIMEOUT,
         changes_streams=False,
         pulls_backlog=False,
+        uses_queues_and_steps=False,
     ):
         self.cluster = cluster
         self.directory = cluster.directory / "history"
@@ -64,6 +67,7 @@ class CheckedRun:
         self._indexes = itertools.count(1)
         self._config = {"seed": seed, "call_rate": call_rate, "timeout": call_timeout}
         self._config |= {"changes_streams": changes_streams, "pulls_backlog": pulls_backlog}
+        self._config["uses_queues_and_steps"] = uses_queues_and_steps
         self._abandoned_streams = []
         self.faults = {}
         self._disk_snapshots = {}
@@ -73,6 +77,10 @@ class CheckedRun:
             check_result(self.client.create_stream(stream, **policy))
         if pulls_backlog:
             check_result(self.client.create_stream(pull_workload.STREAM, **pull_workload.SETTINGS))
+        if uses_queues_and_steps:
+            check_result(
+                self.client.create_stream(queue_workload.STREAM, **queue_workload.SETTINGS)
+            )
 
     def connect(self, node, timeout=CALL_TIMEOUT, **options):
         history = HistoryWriter(self.directory, f"driver-{next(self._indexes)}")
@@ -338,9 +346,26 @@ class CheckedRun:
         )
         for stream in workload.STREAMS:
             check_result(self.client.close_stream(stream))
+        if self._config["uses_queues_and_steps"]:
+            self._drain_queue()
         self._wait_until(
             lambda: all(process.poll() == 0 for process in processes), "the subscriptions to end"
         )
+
+    def _drain_queue(self):
+        """Release the parked versions until both groups have acknowledged every version."""
+
+        def is_drained():
+            self.cluster.run_cli("group", "retry", queue_workload.RETRY_GROUP)
+            return not any(
+                check_result(self.client.list_unacknowledged(queue_workload.PATTERN, group))[
+                    "details"
+                ]["ranges"]
+                for group in queue_workload.SETTINGS["until_consumed"]
+            )
+
+        self._wait_until(is_drained, "the groups to acknowledge every task")
+        check_result(self.client.close_stream(queue_workload.STREAM))
 
     def _audit_versions(self):
         highest_versions = {}

@@ -14,6 +14,7 @@ import rostrum
 
 LARGE_NAME = "large/0"
 LARGE_SIZE = 24_000_000  # Of each version of LARGE_NAME. It exceeds the socket buffers.
+MEDIUM_NAME_PREFIX = "queue/medium-"  # Each version of these names has 1 to 5 MB.
 PUT_LAYOUTS = {"bytes": "bytes", "dict": ["head", "tail"], "async": "array", "allocate": "array"}
 _ARRAY_SLICES = {"head": slice(5), "tail": slice(5, None)}
 # Each row has a probability and a size range. Objects up to 65,536 bytes travel inside messages.
@@ -30,6 +31,8 @@ def generate_payload(name, step, tag=0):
     """Return the incompressible bytes of one put. `tag` distinguishes the puts of one step."""
     generator = default_rng([zlib.crc32(name.encode()), step, tag])
     _, low, high = generator.choice(_SIZE_CLASSES, p=[row[0] for row in _SIZE_CLASSES])
+    if name.startswith(MEDIUM_NAME_PREFIX):
+        _, low, high = _SIZE_CLASSES[-1]
     size = LARGE_SIZE if name == LARGE_NAME else generator.integers(low, high)
     return generator.bit_generator.random_raw(size // 8 + 1).view(np.uint8)[:size]
 
@@ -249,6 +252,8 @@ class RecordingClient:
     def subscribe(self, patterns, group="", start="earliest", copy=True, **options):
         """The record of a successful call also has the subscription's "handle"."""
         details = {"patterns": patterns, "start": start, **options}
+        if "ack_timeout" in details:
+            details["ack_timeout_ns"] = round(details.pop("ack_timeout") * 1e9)
         with self._record("subscribe", details, group=group) as record:
             handle = self.client.subscribe(
                 patterns, group or None, start, copy, self.timeout, **options
@@ -266,6 +271,7 @@ class RecordingClient:
                 record.update(describe_version(event.object) if event.object else {})
                 keys = "kind", "name", "version", "last_version"
                 record.update({key: getattr(event, key) for key in keys})
+                record["details"]["delivery_count"] = event.delivery_count
                 if event.kind == "rollback":
                     record["details"]["step"] = event.step
                 elif event.object:
@@ -275,10 +281,30 @@ class RecordingClient:
         return record | {"event": event}
 
     def ack_event(self, poll):
-        keys = "name", "version", "last_version", "group", "subscription"
-        details = {"is_lost_event": poll["kind"] == "lost"}
-        with self._record("ack", details, **{key: poll[key] for key in keys}) as record:
+        with self.history.record_operation("ack", **self._describe_event(poll)) as record:
             poll["event"].ack(self.timeout)
+        return record
+
+    def ack_events(self, polls, method):
+        """Return a record for each of `polls`. `method` is "ack", "ack_async" or "ack_many"."""
+        if method == "ack":
+            return list(map(self.ack_event, polls))
+        events = [poll["event"] for poll in polls]
+        records = [self.history.record_call("ack", **self._describe_event(poll)) for poll in polls]
+        with self.history.record_error(records[0]):
+            if method == "ack_many":
+                self.client.ack_many(events, self.timeout)
+            else:
+                for future in [event.ack_async(self.timeout) for event in events]:
+                    future.result()
+            self.history.record_return(records[0])
+        for record in records[1:]:
+            self.history.record_return(record, records[0]["result"])
+        return records
+
+    def nack_event(self, poll):
+        with self.history.record_operation("nack", **self._describe_event(poll)) as record:
+            poll["event"].nack(self.timeout)
         return record
 
     def verify_object(self, name, result, **part):
@@ -311,6 +337,11 @@ class RecordingClient:
         arrays = {array: select_part(payload, array) for array in _ARRAY_SLICES}
         data = arrays if method == "dict" else payload.data
         return lambda: self.client.put(name, data, **options)
+
+    def _describe_event(self, poll):
+        keys = "name", "version", "last_version", "group", "subscription"
+        details = self._add_timeout({"is_lost_event": poll["kind"] == "lost"})
+        return {key: poll[key] for key in keys} | {"details": details}
 
     def _add_timeout(self, details):
         return {"timeout_ns": round(self.timeout * 1e9), **details}

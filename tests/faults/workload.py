@@ -21,7 +21,9 @@ from pathlib import Path
 import numpy as np
 
 import pull_workload
+import queue_workload
 import rostrum
+import step_workload
 import stream_workload
 from recording_client import PUT_LAYOUTS, HistoryWriter, RecordingClient, generate_payload
 
@@ -241,10 +243,33 @@ def main():
             start_role("waiter", pull_workload.wait_for_versions, list(STREAMS)),
             start_role("slicer", pull_workload.read_parts, list(STREAMS)),
         ]
+    step_readers = []
+    if config["uses_queues_and_steps"]:
+        stream, node = step_workload.StepStream(config["index"]), config["second_node"]
+        start_role("batcher", queue_workload.consume_in_batches)
+        start_role("retrier", queue_workload.consume_with_retries)
+        threads += [
+            start_role("burster", queue_workload.put_bursts),
+            start_role("tasker", queue_workload.put_tasks),
+            start_role("stepper", step_workload.produce_steps, stream),
+            start_role("viewer", step_workload.read_newest_steps, stream, node=node),
+        ]
+        step_readers = [
+            start_role(
+                f"stepreader{index}",
+                step_workload.consume_steps,
+                stream,
+                *arguments,
+                node=[config["node"], node][index % 2],
+            )
+            for index, arguments in enumerate(step_workload.SUBSCRIPTIONS)
+        ]
     sys.stdin.read()
     stopped.set()
-    for thread in threads:
+    for thread in threads + step_readers:
         thread.join()
+    if step_readers:
+        start_role("stepchecker", step_workload.check_consumed_steps, stream).join()
     print("stopped", flush=True)
 
 
