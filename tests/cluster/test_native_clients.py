@@ -40,6 +40,7 @@ def test_c_steps(shared_cluster, prefix, tmp_path):
     step = client.get_step("c_steps", name_count=2)
     assert step.read("c", np.s_[:2]).tolist() == [[0, 1], [10, 11]]
     assert client.list_unacknowledged("c_steps/*", "analysis").ranges == []
+    client.delete_stream("c_steps")
 
 
 def test_column_major_blocks_match_numpy(shared_cluster, prefix, tmp_path):
@@ -70,6 +71,7 @@ def test_fortran_batches(shared_cluster, prefix, tmp_path):
     options = ["-std=f2008", "-fcheck=all,no-array-temps"]
     program = PROGRAMS / "fortran_batches_test.f90"
     build_and_run(shared_cluster, prefix, tmp_path, "gfortran", *options, *module, program)
+    shared_cluster.connect().delete_stream("fortran_batches")
 
 
 def test_fortran_accepts_a_loss_only_on_request(start_cluster, prefix, tmp_path):

@@ -94,7 +94,8 @@ static void check_run_progress(rostrum_client* client) {
   EXPECT_OK(rostrum_begin_run(client, "c_progress", 1, kTimeout, &options.run, &step));
   EXPECT_OK(rostrum_retire_all(client, "c_progress/*", kTimeout, NULL));
   EXPECT_OK(rostrum_get_run(client, "c_progress", kTimeout, &run, &step));
-  EXPECT(run == 2 && step == 5);
+  EXPECT(run == options.run && step == 5);
+  EXPECT_OK(rostrum_delete_stream(client, "c_progress", kTimeout));
 }
 
 int main(void) {
