@@ -52,5 +52,15 @@ reuses a span from an earlier step, with its old size, and `adios2_reorganize` p
 
 ## Time
 
-benchmarks/adios2_field.py runs one program through the engine and through SST, alternately. A field of 1.94 GB from 24 writers reached 8 readers in 0.23 to 0.27 s
-through the engine, and in 0.74 to 0.81 s through SST.
+benchmarks/adios2_field.py runs one C++ program through the engine and through SST 2.12.1, alternately: 24 writers, 8 readers that check every element, and 4 nodes on one machine
+with 32 cores, over loopback. Times are in milliseconds from the first writer's `BeginStep`, and are the medians of three runs. Other work kept the load average near 200, which may
+cost polling MPI ranks more than it costs the nodes.
+
+| Field | Last writer's `EndStep`: engine | SST | Last reader's `EndStep`: engine | SST |
+| --- | --- | --- | --- | --- |
+| 1.94 GB to slabs | 143, 134, 123 | 500, 546, 457 | 288, 256, 232 | 1,080, 944, 810 |
+| 1.94 GB to pencils | 128, 157, 188 | 340, 528, 1,104 | 277, 410, 491 | 837, 936, 2,334 |
+| 111 kB to slabs | 14, 13, 14 | 2, 3, 3 | 35, 33, 32 | 49, 51, 49 |
+
+A small step blocks the writer longer than with SST, because `EndStep` waits for the replica and the directory's commit. `AsyncWrite` removes that wait. It is off by default, because a program that
+writes a checkpoint after `EndStep` takes the step for saved. The engine copies a deferred block of 4 MiB or more only once, into the node's memory, also if it has ghost cells.
