@@ -26,6 +26,7 @@ def check_puts_continue(cluster, fault_library, payload, **stream_options):
         try:
             wait_until(lambda: any(checkpoint.glob("rostrum-pack-*")))
             replace_all_versions()
+            assert process.poll() is None, "the checkpoint did not hang"
         finally:
             process.kill()
 

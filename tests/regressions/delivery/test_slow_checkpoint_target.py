@@ -22,12 +22,17 @@ def test_slow_target_does_not_pace_puts(start_cluster, tmp_path):
     # The target takes one version every 3 s.
     variables = {"LD_PRELOAD": str(build_slow_disk_library(tmp_path)), "SPILL_WRITE_RATE": "0.023"}
     command = [EXECUTABLE, "checkpoint", checkpoint, f"--space={cluster.space}"]
-    with spawn_process(command, env=os.environ | variables) as process:
+    log_path = tmp_path / "checkpoint.log"
+    with (
+        log_path.open("w") as log,
+        spawn_process(command, env=os.environ | variables, stderr=log) as process,
+    ):
         try:
             wait_until(lambda: any(checkpoint.glob("rostrum-pack-*")))
             deadline = time.monotonic() + 60
             for put_count in range(400):
                 client.put("model/weights", payload)
                 assert time.monotonic() < deadline, f"only {put_count} puts in 60 s"
+            wait_until(lambda: "pinned over a quarter of the free copies" in log_path.read_text())
         finally:
             process.kill()

@@ -202,6 +202,14 @@ def is_replicated(status):
 
 
 def test_pinned_inputs_are_reported_and_freed_as_outputs_retire(start_cluster):
+    # Both holders of an output may still count a missing replica, if two leaders have each moved
+    # its first one. The inputs would add 90 MiB.
+    def wait_until_only_outputs_count(output_count):
+        def count_replica_mib():
+            return round(sum_node_field(cluster.get_usage(), "replica_bytes") / MIB)
+
+        cluster.wait_until(lambda: count_replica_mib() <= 4 * output_count)
+
     cluster, client, infos = delete_shared_inputs(start_cluster, drains_spare_nodes=True)
     cluster.wait_for_status(
         lambda status: "lineage pins 47.2 MB" in str(status["problems"]), timeout=60
@@ -209,15 +217,14 @@ def test_pinned_inputs_are_reported_and_freed_as_outputs_retire(start_cluster):
     for info in infos[:-15]:
         client.retire(info.name, info.version)
     cluster.wait_for_status(is_replicated)
-    # The inputs' 90 MiB are free. Both holders of an output may still count a missing replica, if
-    # two leaders have each moved its first one.
     cluster.wait_for_status(lambda status: "lineage pins" not in str(status["problems"]))
-    cluster.wait_until(
-        lambda: round(sum_node_field(cluster.get_usage(), "replica_bytes") / MIB) <= 4 * 15
-    )
+    wait_until_only_outputs_count(15)
     for info in infos[-15:-6]:
         client.retire(info.name, info.version)
+    wait_until_only_outputs_count(6)
     client.put("output", bytes(4 * MIB))
+    client.delete_stream("output")
+    wait_until_only_outputs_count(0)
 
 
 def test_outputs_take_replicas_when_their_shared_inputs_are_deleted(start_cluster):
