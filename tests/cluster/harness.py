@@ -347,6 +347,13 @@ class Cluster:
 
         return self.wait_until(get_matching_status, timeout, description)
 
+    def wait_for_complete_status(self, predicate, **options):
+        """Like wait_for_status, but skip a status that lacks a shard's counts and recipes."""
+        return self.wait_for_status(
+            lambda status: all(shard["leader"] for shard in status["shards"]) and predicate(status),
+            **options,
+        )
+
     def close(self):
         """End every process, then fail if a node crashed or a sanitizer reported an error."""
         for client in self._clients:

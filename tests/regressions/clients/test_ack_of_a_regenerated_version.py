@@ -23,7 +23,9 @@ def test_acknowledgement_consumes_a_read_version(start_cluster):
     put_output("field/0")
     reader.get("field/0")
     cluster.nodes[6].kill()
-    cluster.wait_for_status(lambda status: status["recipes"]["expand"]["regenerations"] > 1)
+    cluster.wait_for_complete_status(
+        lambda status: status["recipes"]["expand"]["regenerations"] > 1
+    )
     for worker in workers:
         worker.close()
     cluster.wait_until(lambda: len(reader.stat("field/0").replicas) == 2)

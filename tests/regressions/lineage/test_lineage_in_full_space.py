@@ -78,7 +78,7 @@ def kill_last_node(cluster):
         return counts.count(counts[-1]) == counts.maxlen
 
     cluster.nodes[2].wait_for_state("dead")
-    cluster.wait_for_status(is_settled, timeout=60)
+    cluster.wait_for_complete_status(is_settled, timeout=60)
 
 
 @pytest.mark.parametrize("depth", [1, 3])
@@ -208,7 +208,7 @@ def test_pinned_inputs_are_reported_and_freed_as_outputs_retire(start_cluster):
     )
     for info in infos[:-15]:
         client.retire(info.name, info.version)
-    cluster.wait_for_status(is_replicated)
+    cluster.wait_for_complete_status(is_replicated)
     # The inputs' 90 MiB are free. Both holders of an output may still count a missing replica, if
     # two leaders have each moved its first one.
     cluster.wait_for_status(lambda status: "lineage pins" not in str(status["problems"]))
@@ -222,7 +222,7 @@ def test_pinned_inputs_are_reported_and_freed_as_outputs_retire(start_cluster):
 
 def test_outputs_take_replicas_when_their_shared_inputs_are_deleted(start_cluster):
     cluster, _, _ = delete_shared_inputs(start_cluster)
-    cluster.wait_for_status(is_replicated)
+    cluster.wait_for_complete_status(is_replicated)
 
 
 def test_outputs_take_replicas_when_their_workers_close(start_cluster):
@@ -230,4 +230,4 @@ def test_outputs_take_replicas_when_their_workers_close(start_cluster):
     fill_space(clients, source, ["output"], MIB)
     for client in clients:
         client.close(timeout=1)
-    cluster.wait_for_status(is_replicated)
+    cluster.wait_for_complete_status(is_replicated)

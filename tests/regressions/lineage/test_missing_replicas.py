@@ -42,7 +42,7 @@ def fail_stage(cluster, clients):
         counts.append((status["recipes"]["expand"]["dependent_versions"], status["versions"]))
         return counts.count(counts[-1]) == counts.maxlen
 
-    cluster.wait_for_status(is_settled)
+    cluster.wait_for_complete_status(is_settled)
     return [node.connect() for node in cluster.nodes[:2]]
 
 
@@ -85,7 +85,7 @@ def test_early_conversions_leave_capacity_for_later_ones(start_cluster):
             cluster.wait_until(lambda: clients[0].stat("reduced").protection == "replicas")
             put_unless_full(client, "log", bytes(MIB // 2))
     close_workers(clients)
-    cluster.wait_for_status(is_replicated)
+    cluster.wait_for_complete_status(is_replicated)
 
 
 def test_space_drains_after_another_file_has_taken_the_disk_space(create_cluster):
@@ -110,7 +110,7 @@ def test_other_puts_leave_capacity_for_the_outputs_of_one_node(start_cluster):
         put_output(clients[0], "output", [source], index)
     fill_stream(clients[1], "output")
     close_workers(clients)
-    cluster.wait_for_status(is_replicated)
+    cluster.wait_for_complete_status(is_replicated)
 
 
 def test_missing_replicas_stop_counting_when_their_versions_retire(start_cluster):
@@ -173,7 +173,7 @@ def test_missing_replicas_fit_after_a_restart(start_cluster):
     clients += restart_nodes(cluster, cluster.nodes[1:])
     fill_stream(clients[-1], "output")
     close_workers(clients)
-    cluster.wait_for_status(is_replicated)
+    cluster.wait_for_complete_status(is_replicated)
 
 
 @pytest.mark.parametrize("has_dead_node", [False, True])
@@ -242,7 +242,7 @@ def test_missing_replicas_fit_after_the_other_nodes_are_replaced(start_cluster, 
         cluster.wait_for_status(lambda status: status["survivable_failures"] == 1)
     fill_stream(clients[-1], "output")
     close_workers(clients)
-    cluster.wait_for_status(is_replicated)
+    cluster.wait_for_complete_status(is_replicated)
 
 
 def test_every_version_has_a_copy_after_the_workers_have_restarted(start_cluster):
@@ -275,7 +275,7 @@ def test_outputs_on_one_filesystem_take_replicas(create_cluster):
         _, clients, source = start_space(lambda *_arguments, **_options: cluster.start())
         fill_space(clients, source, ["field"], MIB)
         close_workers(clients)
-        cluster.wait_for_status(is_replicated)
+        cluster.wait_for_complete_status(is_replicated)
 
 
 def test_holder_counts_missing_replicas_across_a_restart_until_they_exist(start_cluster):
@@ -289,7 +289,7 @@ def test_holder_counts_missing_replicas_across_a_restart_until_they_exist(start_
     clients += restart_nodes(cluster, cluster.nodes[:1])
     cluster.wait_until(lambda: sum(count_replicas()) == 16)
     close_workers(clients)
-    cluster.wait_for_status(is_replicated)
+    cluster.wait_for_complete_status(is_replicated)
     cluster.wait_until(lambda: sum(count_replicas()) == 16 and max(count_replicas()) <= 8)
 
 

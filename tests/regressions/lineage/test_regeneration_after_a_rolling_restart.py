@@ -43,7 +43,9 @@ def test_outputs_are_readable_after_one_failure(start_cluster, max_plain_count, 
         put_output(clients[0], f"output/{index % 8}", index, seconds=0.4) for index in range(34)
     ]
     for node in cluster.nodes[1:]:
-        cluster.wait_for_status(lambda status: status["recipes"]["expand"]["worker_domains"] == 3)
+        cluster.wait_for_complete_status(
+            lambda status: status["recipes"]["expand"]["worker_domains"] == 3
+        )
         time.sleep(1)  # Every worker passes its check for the stream "output".
         node.terminate()
         node.start()
