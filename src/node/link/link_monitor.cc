@@ -19,7 +19,9 @@ constexpr int kIdlePollFactor = 10;
 constexpr double kRelayedReferenceShare = 0.9;
 constexpr Duration kLinkSampleInterval = std::chrono::milliseconds(4);
 // In measurement times. A helper's reply waits in the queue of a slow link, or is lost.
-constexpr int kControlTimeoutFactor = 5;
+constexpr int kControlTimeoutFactor = 25;
+// Likewise. A link that carries nothing for this long may be cut, and would look slow afterwards.
+constexpr int kSilenceTimeoutFactor = 5;
 
 // Each helper but the last measures a stream from the next one.
 std::vector<std::pair<NodeId, NodeId>> ListControlPaths(const std::vector<NodeId>& helpers) {
@@ -276,14 +278,14 @@ Task<bool> LinkMonitor::HasLatePing(NodeId helper) {
   co_return false;
 }
 
-// A lossy or congested link delivers part of some stream. A link that was cut for a moment has not
-// delivered the empty replies of both stages.
+// A lossy or congested link delivers part of some stream, and a cut one no empty reply. The streams
+// of the second stage wait behind the dropped packets of the first.
 Task<> LinkMonitor::CheckPacketSize(const std::list<ProbeStream>& streams, uint64_t start_bytes) {
   const auto has_only_small_replies = [&] {
     return transfers_.downlink->GetLoad().total_bytes - start_bytes < kMaxInlineBytes &&
-           std::ranges::all_of(streams, [](const ProbeStream& stream) {
-             return stream.has_answered() && stream.received_bytes() == 0;
-           });
+           std::ranges::count_if(streams, &ProbeStream::has_answered) >=
+               std::ssize(streams) / 2 + 1 &&
+           std::ranges::count(streams, 0, &ProbeStream::received_bytes) == std::ssize(streams);
   };
   if (!has_only_small_replies()) co_return;
   co_await Sleep(loop_, tunables_.measurement_time);
@@ -297,6 +299,7 @@ Task<> LinkMonitor::AwaitRecovery(Measurement evidence) {
     activity_end_time_ = loop_.MakeDeadline(tunables_.evidence_lifetime);
     co_await Sleep(loop_, tunables_.retest_interval);
     const bool loses_packets = co_await DetectPacketLoss();
+    if (view_.snapshot().is_isolated) continue;
     // Without other nodes to compare with, there is none to prefer either.
     if (helpers_.empty()) break;
     if (loses_packets) {
@@ -304,19 +307,25 @@ Task<> LinkMonitor::AwaitRecovery(Measurement evidence) {
       continue;
     }
     const NodeId source = helpers_[source_index % helpers_.size()];
-    ControlPaths controls;
-    for (const NodeId helper : helpers_) {
-      if (helper != source) controls.emplace_back(helper, source);
-    }
+    const double rate = evidence.helper_bytes_per_second;
+    const double share = tunables_.healthy_rate_share;
     std::list<ProbeStream> streams;
-    auto measurement =
-        MeasureLink(streams, {source}, std::move(controls), tunables_.measurement_time,
-                    evidence.helper_bytes_per_second, tunables_.healthy_rate_share);
-    const Measurement result = co_await measurement;
-    // A busy source gives no stream that share.
+    auto lone_stream = MeasureLink(streams, {source}, {}, tunables_.measurement_time, rate, share);
+    Measurement result = co_await lone_stream;
+    if (!result.has_reached_rate) {
+      // The source may be too busy to give any stream that rate.
+      ControlPaths controls;
+      for (const NodeId helper : helpers_) {
+        if (helper != source) controls.emplace_back(helper, source);
+      }
+      streams.clear();
+      auto comparison = MeasureLink(streams, {source}, std::move(controls),
+                                    tunables_.measurement_time, rate, share);
+      result = co_await comparison;
+    }
     const bool has_improved = result.helper_bytes_per_second > 0 &&
                               result.bytes_per_second > 2 * evidence.bytes_per_second &&
-                              !result.IsBelowShare(tunables_.degraded_rate_share);
+                              !result.IsBelowShare(share);
     if (result.has_reached_rate || has_improved) {
       ++pass_count;
       continue;
@@ -348,6 +357,8 @@ Task<LinkMonitor::Measurement> LinkMonitor::MeasureLink(std::list<ProbeStream>& 
         MeasureControlPath(helper, {source, control_bytes}, result.helper_bytes_per_second));
   }
   // While this loop is stalled or busy, the streams are not limited by the link.
+  double previous_byte_count = 0;
+  TimePoint progress_time = start_time;
   for (Duration running_time{};;) {
     co_await Sleep(loop_, kLinkSampleInterval);
     running_time += kLinkSampleInterval;
@@ -355,6 +366,9 @@ Task<LinkMonitor::Measurement> LinkMonitor::MeasureLink(std::list<ProbeStream>& 
     const double byte_count = CountLinkBytes().CountBytesSince(start_bytes);
     if (byte_count >= passing_rate * ToSeconds(std::max(duration, running_time)))
       co_return Measurement{.has_reached_rate = true};
+    if (std::exchange(previous_byte_count, byte_count) < byte_count)
+      progress_time = loop_.GetTime();
+    if (loop_.HasPassed(progress_time + kSilenceTimeoutFactor * duration)) co_return Measurement();
     result.bytes_per_second = byte_count / ToSeconds(running_time);
     const bool is_decided = control_calls.GetTaskCount() == 0 || result.IsBelowShare(rate_share);
     if ((running_time < duration / 2 || elapsed_time < duration || !is_decided) &&

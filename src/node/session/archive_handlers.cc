@@ -11,10 +11,26 @@ namespace rostrum {
 namespace {
 
 constexpr Duration kMinHoldTime = std::chrono::milliseconds(100);
+constexpr Duration kMinPollTimeout = std::chrono::seconds(2);
 
 Status CheckShard(const ClusterMap& map, GroupId shard) {
   if (ToInteger(shard) < map.shards.size()) return {};
   return MakeError(ErrorCode::kInvalidArgument, "the space has no shard {}", ToInteger(shard));
+}
+
+// A full shard gains room as its leader reclaims the retired names that were just restored.
+template <typename Request>
+Task<Status> CallNameShard(SessionContext& context, Request& request, TimePoint deadline) {
+  constexpr Duration kMinRetryDelay = std::chrono::milliseconds(5);
+  constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(500);
+  EventLoop& loop = context.loop;
+  const TimePoint last_retry_time = loop.MakeDeadline(loop.GetTimeUntil(deadline) / 2);
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    const Result<EmptyReply> reply = co_await context.leaders.CallShard(request, deadline);
+    if (reply.code() != ErrorCode::kBackpressure || loop.HasPassed(last_retry_time))
+      co_return reply.status();
+    co_await Sleep(loop, delay);
+  }
 }
 
 }  // namespace
@@ -27,6 +43,35 @@ ArchiveHandlers::ArchiveHandlers(SessionContext& context)
   handlers_.Register(this, &ArchiveHandlers::RelayToShard<session::RetireLostVersionsRequest>);
   handlers_.Register(this, &ArchiveHandlers::ListVersions);
   handlers_.Register(this, &ArchiveHandlers::RenewCut);
+  handlers_.Register(this, &ArchiveHandlers::RestoreNames);
+  handlers_.Register(this, &ArchiveHandlers::PollArchiveTask);
+  handlers_.Register<session::EndArchiveTaskRequest>(
+      [this](const session::EndArchiveTaskRequest& request) {
+        context_.rpc.Send(request.node, request.notice);
+        return EmptyReply();
+      });
+}
+
+Task<Result<std::vector<Status>>> ArchiveHandlers::RestoreNames(
+    session::RestoreNamesRequest request) {
+  const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(request.requests.size());
+  for (session::NameRequest& name_request : request.requests) {
+    tasks.push_back(std::visit(
+        [&](auto& shard_request) { return CallNameShard(context_, shard_request, deadline); },
+        name_request));
+  }
+  co_return co_await RunAll(context_.loop, std::move(tasks));
+}
+
+Task<Result<std::optional<Bytes>>> ArchiveHandlers::PollArchiveTask(
+    session::PollArchiveTaskRequest request) {
+  const Duration timeout =
+      std::min(request.timeout,
+               std::max<Duration>(context_.view.settings().failure_timeout, kMinPollTimeout));
+  co_return co_await context_.rpc.Call(request.node, request.node_request,
+                                       context_.loop.MakeDeadline(timeout));
 }
 
 Task<Result<session::SpaceCut>> ArchiveHandlers::TakeCut(session::TakeCutRequest request) {
