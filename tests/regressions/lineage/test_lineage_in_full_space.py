@@ -78,7 +78,7 @@ def kill_last_node(cluster):
         return counts.count(counts[-1]) == counts.maxlen
 
     cluster.nodes[2].wait_for_state("dead")
-    cluster.wait_for_status(is_settled, timeout=60)
+    cluster.wait_for_complete_status(is_settled, timeout=60)
 
 
 @pytest.mark.parametrize("depth", [1, 3])
@@ -216,7 +216,7 @@ def test_pinned_inputs_are_reported_and_freed_as_outputs_retire(start_cluster):
     )
     for info in infos[:-15]:
         client.retire(info.name, info.version)
-    cluster.wait_for_status(is_replicated)
+    cluster.wait_for_complete_status(is_replicated)
     cluster.wait_for_status(lambda status: "lineage pins" not in str(status["problems"]))
     wait_until_only_outputs_count(15)
     for info in infos[-15:-6]:
@@ -229,7 +229,7 @@ def test_pinned_inputs_are_reported_and_freed_as_outputs_retire(start_cluster):
 
 def test_outputs_take_replicas_when_their_shared_inputs_are_deleted(start_cluster):
     cluster, _, _ = delete_shared_inputs(start_cluster)
-    cluster.wait_for_status(is_replicated)
+    cluster.wait_for_complete_status(is_replicated)
 
 
 def test_outputs_take_replicas_when_their_workers_close(start_cluster):
@@ -237,4 +237,4 @@ def test_outputs_take_replicas_when_their_workers_close(start_cluster):
     fill_space(clients, source, ["output"], MIB)
     for client in clients:
         client.close(timeout=1)
-    cluster.wait_for_status(is_replicated)
+    cluster.wait_for_complete_status(is_replicated)
