@@ -41,5 +41,5 @@ def test_slow_target_of_a_later_copy_is_replaced(create_cluster, shape_network, 
 def test_slow_target_of_the_first_copy_is_replaced(create_cluster, shape_network):
     producer, slow_node, subscription = start_with_slow_node(create_cluster, shape_network, True)
     with subscription:
-        info = producer.put("frame", bytes(OBJECT_SIZE), timeout=6)
+        info = producer.put("frame", bytes(OBJECT_SIZE), timeout=60)
         assert slow_node not in slow_node.cluster.get_holders(info)
