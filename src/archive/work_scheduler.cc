@@ -12,6 +12,15 @@ constexpr size_t kRateSampleCount = 64;
 // Batches shrink toward the end, so that the workers finish together.
 constexpr uint64_t kMinBatchCountPerWorker = 6;
 constexpr int kReviewsPerOverdueTime = 20;
+// Only a finished batch releases pins, and shows that the filesystem does not hang.
+constexpr double kMaxBatchSeconds = 3;
+
+// Returns 0 if there is no sample.
+double FindMedianRate(const boost::circular_buffer<double>& samples) {
+  std::vector<double> rates(samples.begin(), samples.end());
+  std::ranges::sort(rates);
+  return rates.empty() ? 0 : rates[rates.size() / 2];
+}
 
 void PushIndex(std::vector<size_t>& heap, size_t index) {
   heap.push_back(index);
@@ -45,10 +54,11 @@ WorkScheduler::WorkScheduler(std::vector<WorkItem> items, const std::vector<bool
 std::optional<WorkScheduler::Batch> WorkScheduler::TakeBatch(uint32_t worker, TimePoint now) {
   ReturnOverdueBatches(now);
   if (worker != kCommand && !workers_[worker].IsUsable()) return std::nullopt;
-  const uint64_t max_cost =
-      worker == kCommand ? std::max(tunables_.max_batch_cost, tunables_.max_local_cost)
-                         : std::clamp(waiting_cost_ / (kMinBatchCountPerWorker * workers_.size()),
-                                      tunables_.min_batch_cost, tunables_.max_batch_cost);
+  auto max_cost = static_cast<uint64_t>(std::min(FindMedianRate(recent_rates_) * kMaxBatchSeconds,
+                                                 static_cast<double>(tunables_.max_batch_cost)));
+  if (worker != kCommand)
+    max_cost = std::min(max_cost, waiting_cost_ / (kMinBatchCountPerWorker * workers_.size()));
+  max_cost = std::max(max_cost, is_local_ ? tunables_.max_local_cost : tunables_.min_batch_cost);
   Batch batch{batch_count_ + 1};
   uint64_t cost = 0;
   while (cost < max_cost) {
@@ -152,15 +162,15 @@ void WorkScheduler::ReturnItems(uint64_t batch_id, const RunningBatch& batch) {
 void WorkScheduler::ReturnOverdueBatches(TimePoint now) {
   if (now < next_review_time_) return;
   next_review_time_ = now + tunables_.min_overdue_time / kReviewsPerOverdueTime;
-  std::vector<double> rates(recent_rates_.begin(), recent_rates_.end());
-  std::ranges::sort(rates);
+  const double median_rate = FindMedianRate(recent_rates_);
   for (auto& [id, batch] : batches_) {
     if (batch.is_overdue || batch.worker == kCommand) continue;
     const Duration timeout =
-        rates.empty() ? tunables_.initial_overdue_time
-                      : tunables_.min_overdue_time +
-                            FromSeconds(static_cast<double>(tunables_.overdue_factor * batch.cost) /
-                                        rates[rates.size() / 2]);
+        median_rate == 0
+            ? tunables_.initial_overdue_time
+            : tunables_.min_overdue_time +
+                  FromSeconds(static_cast<double>(tunables_.overdue_factor * batch.cost) /
+                              median_rate);
     if (now - batch.start_time < timeout) continue;
     batch.is_overdue = true;
     ++workers_[batch.worker].overdue_count;

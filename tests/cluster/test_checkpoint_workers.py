@@ -68,6 +68,7 @@ def start_hung_checkpoint(cluster, directory):
     """Yield a checkpoint once every node has started to write its share."""
     for node in cluster.nodes:
         node.fault_file.write_text("hang")
+    cluster.wait_for_status(lambda status: all(n["state"] == "up" for n in status["nodes"]))
     with start_checkpoint(cluster, directory, "--node=n0", "--max-pinned=1GB") as process:
         try:
             wait_until(lambda: all(list_workers(cluster.space, n.name) for n in cluster.nodes))

@@ -92,6 +92,14 @@ TEST(WorkSchedulerTest, AnOverdueBatchIsRepeatedAndCountsOnce) {
   EXPECT_THAT(DrainWorker(scheduler, 0, kStartTime + 8s), ElementsAre(3));
 }
 
+TEST(WorkSchedulerTest, BatchesStartSmallAndTakeAFewSecondsAtTheMedianRate) {
+  WorkScheduler scheduler(std::vector<WorkItem>(10'000, {kMiB}), {false});
+  const WorkScheduler::Batch first = scheduler.TakeBatch(0, kStartTime).value();
+  EXPECT_EQ(first.items.size(), 4);
+  scheduler.FinishBatch(first.id, kStartTime + 1s);
+  EXPECT_EQ(scheduler.TakeBatch(0, kStartTime + 1s).value().items.size(), 12);
+}
+
 // Batches fail, hang for ever or finish at random. Only the command is reliable.
 TEST(WorkSchedulerTest, EveryItemFinishesOnceThroughRandomFaults) {
   ForEachSeed(300, [](uint64_t seed) {
