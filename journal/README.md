@@ -158,6 +158,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [An independent review of changed tests and exemptions](changed-tests-review.md)
 - [Changed tests of capacity, test helpers and datasets in 0.4](checks/capacity-tests-0.4.md)
 - [Changed tests of runs, delivery and transfers in 0.4](checks/delivery-tests-0.4.md)
+- [Tests of 0.4 that changed because they failed by chance](checks/stabilized-tests-0.4.md)
 - [Independent review of deletions, node exits and successful exits](destructive-paths-review.md)
 - [Review of the changed tests and documents](review-of-the-later-changes.md)
 - [Contradictions and weaker promises in the manual](review-of-the-manual.md)
