@@ -64,22 +64,30 @@ class LineageSpace:
     def get_version_info(self, put):
         return self.client.client.stat(put.name, put.version)
 
+    def put_sample(self):
+        self.retire_version(self.put_output("sample", [self.put_input()]))
+
     def wait_for_trust(self, trust):
         """Put samples until the recipe has `trust`."""
 
-        def put_sample():
-            sample = self.put_output("sample", [self.put_input()])
-            self.retire_version(sample)
+        def has_trust():
+            self.put_sample()
             return self.get_recipe_status().get("trust") == trust
 
-        self.cluster.wait_until(put_sample, description=f"the recipe to be {trust}")
+        self.cluster.wait_until(has_trust, description=f"the recipe to be {trust}")
 
     def wait_for_verified_workers(self, domain_count=2):
         """A worker counts only once it has reproduced an output itself."""
+
+        def has_workers():
+            if self.get_recipe_status().get("worker_domains") == domain_count:
+                return True
+            self.put_sample()  # A new leader has no output with which to check a worker.
+            return False
+
         self.wait_for_trust("verified")
         self.cluster.wait_until(
-            lambda: self.get_recipe_status()["worker_domains"] == domain_count,
-            description=f"verified workers in {domain_count} domains",
+            has_workers, description=f"verified workers in {domain_count} domains"
         )
 
     def choose_step(self, name, sizes):
@@ -115,8 +123,10 @@ class LineageSpace:
             put = (put_with_lineage or self.put_with_lineage)(lineage)
             if put.protection == "lineage":
                 return put
-            put_seconds = time.monotonic() - start_time
-            assert put_seconds >= LATE_ANSWER_SECONDS, f"{name} took replicas without a late answer"
+            is_late = time.monotonic() - start_time >= LATE_ANSWER_SECONDS
+            # After a suspicion, workers count only once they have reconnected and reported again.
+            had_suspect = any("nodes are suspect" in node.read_log() for node in self.cluster.nodes)
+            assert is_late or had_suspect, f"{name} took replicas without a late answer"
             self.retire_version(put)
             return None
 
