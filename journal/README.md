@@ -50,6 +50,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Hand-offs during a repair](repair-latency.md)
 - [A loss verdict outlived the return of its holders](expiring-loss-verdicts.md)
 - [Replicas that are known to work](verified-replicas.md)
+- [The long tail of a rack's repair](repair-tail.md)
 
 ## Subscriptions (`directory/subscription`)
 
@@ -57,6 +58,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [One assigner, and versions that choose their member](group-assigner.md)
 - [Acknowledgements in batches](batched-acknowledgements.md)
 - [Keeping pollers away from a shard](pollers.md)
+- [The assigner follows each transfer's progress](transfer-progress.md)
 
 ## Runs and checkpoints (`directory/runs`, `archive`)
 
@@ -90,6 +92,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Reserves for every resource, and the flush onto small disks](full-space.md)
 - [Repair before puts in a full space](repair-in-a-full-space.md)
 - [Capacity faults that remain](capacity-limits-that-remain.md)
+- [Verifying small objects after a resume](verification-at-resume.md)
 
 ## Transfers (`transfer`)
 
@@ -99,6 +102,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Hand-offs beside a broadcast](background-traffic.md)
 - [Serving hundreds of simultaneous readers](fan-in.md)
 - [CPU time per delivered byte](cpu-per-byte.md)
+- [A receive window, relayed messages and several adapters](receive-window.md)
 
 ## Puts and the node (`node`)
 
@@ -122,6 +126,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Reading small objects in batches](batched-reads.md)
 - [Selections: the holder verifies and gathers](selections.md)
 - [Steps and global arrays](steps-and-global-arrays.md)
+- [The ADIOS2 engine](adios2-engine.md)
 
 ## Launching (`launch`)
 
@@ -143,6 +148,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [What the safety work of 0.2 costs](cost-of-safety.md)
 - [What the fixes of 0.3 cost on the put and get paths](cost-of-the-0.3-fixes.md)
 - [Where the time goes at full size (66f9ddb)](time-at-full-size-0.3.md)
+- [Where the time goes on 50 machines, through faults](time-on-50-machines-through-faults.md)
 
 ## Tests and reviews
 

@@ -39,3 +39,25 @@ uneven cases are in [the manual](../docs/performance.md#uneven-networks-and-slow
 - **A throttled node costs more than before:** 3.1 to 5.3 s against 2.0 to 2.7, although `status` now names it.
 - **Two zones gain nothing.** Detours cannot avoid the shared link, and the assigner's rates belong to members, not to pairs.
 - **With only small packets, neither version finishes.** The faulty node's analysis rank probably cannot put its reduced object, and so never acknowledges. This was not traced.
+
+## With transfer progress, degraded links and the receive window
+
+Commit ec91a983 against 63561fc, alternating on an otherwise idle 32-core VM, seven cases at a time. Worst hand-off from burst 6, in seconds.
+The changes landed together, so this does not separate their gains; [the assigner](transfer-progress.md), [degraded nodes](degraded-nodes.md) and [the window](receive-window.md) have their own runs.
+
+| Case | 63561fc | ec91a983 |
+| --- | --- | --- |
+| even | 2.27, 1.84, 1.43 | 0.81, 0.82, 0.81 |
+| uneven-links | 0.94, 1.12, 1.33 | 0.94, 0.93, 0.99 |
+| zones | 18.9, 20.3, 10.3 | 1.36, 3.93, 2.09 |
+| slow-paths | 2.32, 3.04, 2.23 | 2.05, 1.21, 1.07 |
+| cut-paths | 2.22, 1.87, 2.77 | 0.81, 2.06, 0.82 |
+| slow-link | 7.42, 10.1, 8.51 | 1.46, 1.45, 1.39 |
+| lossy-link | 4.82, 4.65, 4.26 | 2.15, 1.47, 1.36 |
+| small-packets | Never finishes | Never finishes; fixed afterwards |
+| cut-from-leader | 1.83, 1.84, 1.53 | 1.16, 0.82, 0.82 |
+| throttled-node | 5.81, 2.96, 3.16 | 1.29, 1.22, 1.34 |
+| frozen-member | 2.70, 3.86, 3.90 | 1.35, 1.49, 1.50 |
+| kill-member, leaving-member, slow-member | 0.89 to 0.90 | 0.89 to 0.90 |
+
+The same cases on a host with a load average of 400 to 550 took up to 12 s with either commit, so figures from such a host say little.
