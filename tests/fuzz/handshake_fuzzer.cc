@@ -21,7 +21,8 @@ void FuzzParser(ByteView input) {
 
   const Result<HandshakeProof> proof = VerifyServer(token, client, server);
   if (!proof.ok()) return;
-  ROSTRUM_CHECK(VerifyClient(token, client, server, *proof).ok() == (client.plane <= Plane::kBulk));
+  ROSTRUM_CHECK(VerifyClient(token, client, server, *proof).ok() ==
+                (client.plane <= Plane::kRelay));
   const ServerHello next_server = MakeServerHello(token, client, server.node);
   ROSTRUM_CHECK(!VerifyClient(token, client, next_server, *proof).ok());
 }
