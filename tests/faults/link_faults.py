@@ -90,7 +90,7 @@ def run_failing_relay_round(generator, run, network):
 
 
 def run_assigner_round(generator, run, network):
-    """Fail each shard's leader in turn, and so each group's assigner, or cut it from the members."""
+    """Fail each shard's leader, which may run an assigner, or cut it from the members."""
     for shard_index in range(4):
         leader = run.find_leader(shard_index)
         kind = generator.choice(["freeze", "kill", "partition", "partition"])
