@@ -30,13 +30,18 @@ Task<Result<session::StepReply>> StepHandlers::GetStep(session::GetStepRequest r
     StepWatch watch;
     Result<int64_t> step = request.step.value_or(0);
     if (!request.step) step = co_await FindNewestStep(request, deadline, watch);
+    const Revision search_revision = watch.known_revision;
     Result<session::StepReply> reply = step.status();
     if (step.ok()) reply = co_await LookUpCompleteStep(request, *step, deadline, watch);
 
     const bool is_absent = reply.code() == ErrorCode::kNotFound;
     if (!is_absent && (request.step || reply.code() != ErrorCode::kRetired)) co_return reply;
     // The newest step may have retired or been rolled back since the search.
-    if (!request.step && step.ok() && std::exchange(failed_step, *step) != *step) continue;
+    const bool may_be_rolled_back = is_absent && watch.known_revision != search_revision;
+    if (!request.step && step.ok() &&
+        (std::exchange(failed_step, *step) != *step || may_be_rolled_back)) {
+      continue;
+    }
     if (context_.loop.HasPassed(wait_deadline)) co_return reply;
     co_await directory_.AwaitChange(request.stream, watch, start_time, wait_deadline);
   }
