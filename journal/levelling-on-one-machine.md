@@ -61,3 +61,15 @@ The changes landed together, so this does not separate their gains; [the assigne
 | kill-member, leaving-member, slow-member | 0.89 to 0.90 | 0.89 to 0.90 |
 
 The same cases on a host with a load average of 400 to 550 took up to 12 s with either commit, so figures from such a host say little.
+
+`rostrum bench handoff` on loopback, commit 9740394e against release 0.3, in three alternating runs on such an idle VM:
+
+| Size | 0.3: p50 in ms | CPU-s/GB | 9740394e: p50 in ms | CPU-s/GB |
+| --- | --- | --- | --- | --- |
+| 300 MB | 28.2, 33.0, 32.9 | 0.79, 0.94, 0.96 | 37.2, 37.0, 39.2 | 1.00, 1.01, 1.03 |
+| 30 MB | 6.2, 7.6, 8.2 | 1.07, 1.38, 1.47 | 7.3, 8.6, 7.5 | 1.33, 1.53, 1.36 |
+| 1 MB | 1.94, 1.95, 2.34 | 4.4, 4.5, 5.6 | 2.29, 2.34, 2.30 | 5.6, 5.6, 5.6 |
+| 4 KiB | 1.17, 1.26, 1.35 | 819, 914, 973 | 1.40, 1.26, 1.27 | 1,038, 924, 1,009 |
+| 4 saturated pairs of 100 MB | 28.8, 33.6, 34.2 | 1.59, 1.72, 1.75 | 31.8, 35.4, 33.5 | 1.70, 1.82, 1.77 |
+
+The 300 MB hand-off is outside the earlier release's range, and so a regression. The other ranges overlap.
