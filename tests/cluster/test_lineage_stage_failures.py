@@ -287,4 +287,4 @@ def test_pins_cause_no_log_writes_in_an_idle_space(start_space, start_stage):
     cluster = start_space()
     stage = start_stage(cluster)
     stage.put_dependents(stage.connect_producer("n5"), 500)
-    cluster.wait_until(is_idle, timeout=20, description="the logs to be idle")
+    cluster.wait_until(is_idle, description="the logs to be idle")
