@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "base/scope_exit.h"
+#include "protocol/usable_capacity.h"
 
 namespace rostrum {
 namespace {
@@ -15,6 +16,11 @@ constexpr size_t kMaxMoveCount = 256;
 constexpr size_t kMaxTargetCount = 4;  // For one move.
 constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 2s;
+
+bool HasDiskForAllReplicas(const NodeEntry& node) {
+  const NodeCapacity& capacity = node.capacity;
+  return capacity.disk_bytes == GetNodeCapacityBytes(capacity.ram_bytes, capacity.disk_bytes);
+}
 
 }  // namespace
 
@@ -94,13 +100,17 @@ Task<Status> ReplicaOverflow::MoveReplica(const Copy& copy, MoveReason reason) {
            (reason != MoveReason::kRebalancing || placer_.IsInPreferredRack(node, other_holders)) &&
            (exclusion == excluded_until_.end() || loop_.HasPassed(exclusion->second));
   };
-  ReplicateVersionRequest request{*record, view_.map().GetProtection(object.name).durability,
-                                  replica, reason};
+  const Durability stream_durability = view_.map().GetProtection(object.name).durability;
+  // A move must not undo a flush, unless a repair waits for it.
+  const bool keeps_flush = reason != MoveReason::kRepair && IsFlushed(copy);
+  ReplicateVersionRequest request{*record, stream_durability, replica, reason};
   const Duration timeout = failure_timeout * (1 + object.size / (32 * kMiB));
   for (size_t attempt = 0; attempt < kMaxTargetCount; ++attempt) {
     const std::optional<NodeId> target =
         placer_.ChooseTarget(object.size, is_allowed, other_holders);
     if (!target) break;
+    const bool syncs_copy = keeps_flush && HasDiskForAllReplicas(*view_.map().FindNode(*target));
+    request.durability = syncs_copy ? Durability::kDisk : stream_durability;
     const Result<LoadReport> load =
         co_await rpc_.Call(*target, request, loop_.MakeDeadline(timeout));
     if (load.ok()) {
@@ -127,6 +137,12 @@ Task<Status> ReplicaOverflow::AwaitDrop(ObjectId object, ReplicaId replica) {
 // The more nodes there are to try, the longer one that declined is left alone.
 Duration ReplicaOverflow::GetExclusionTime() const {
   return kMinBackoff * view_.map().nodes.size();
+}
+
+bool ReplicaOverflow::IsFlushed(const Copy& copy) {
+  const HeldReplica* replica = claims_.Find(copy.GetDescriptor().id);
+  return replica != nullptr && (replica->claim.durability == Durability::kDisk ||
+                                (replica->is_renewed && store_.IsOnDisk(copy)));
 }
 
 bool ReplicaOverflow::IsMovable(const Copy& copy) {

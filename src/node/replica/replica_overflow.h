@@ -26,6 +26,8 @@ class ReplicaOverflow {
   Task<> StartMoves();
   Task<> RunMove(std::shared_ptr<Copy> copy);
   Task<Status> AwaitDrop(ObjectId object, ReplicaId replica);
+  // True if the replica was synced, or found on the disk at a start.
+  bool IsFlushed(const Copy& copy);
 
   EventLoop& loop_;
   Rpc& rpc_;

@@ -1,4 +1,4 @@
-// Versions that `down` has flushed stay on a disk through a resume with a late holder, and so
+// Versions that `down` has flushed stay on a disk through a resume, and so
 // survive later crashes of all nodes without a recipe worker; see docs/simulation.md.
 #include <gtest/gtest.h>
 
@@ -18,19 +18,23 @@ class ResumeSimulator {
  public:
   explicit ResumeSimulator(uint64_t seed) : loop_(seed), space_(loop_, DrawOptions()) {}
 
-  void Run() {
-    using Step = void (ResumeSimulator::*)();
-    for (const Step step : {&ResumeSimulator::PutOutputs, &ResumeSimulator::ResumeWithLateHolder,
+  void RunWithLateHolder() { Run(&ResumeSimulator::ResumeWithLateHolder); }
+  void RunWithSmallerHolder() { Run(&ResumeSimulator::ResumeWithSmallerHolder); }
+
+ private:
+  using Step = void (ResumeSimulator::*)();
+
+  static constexpr const char* kInputName = "memory/0";
+  static constexpr const char* kOutputName = "memory/1";
+
+  void Run(Step resume_step) {
+    for (const Step step : {&ResumeSimulator::PutOutputs, &ResumeSimulator::StopSpace, resume_step,
                             &ResumeSimulator::ReadOutputs, &ResumeSimulator::CrashAllNodes,
                             &ResumeSimulator::ReadOutputs, &ResumeSimulator::CrashAllNodes,
                             &ResumeSimulator::ReadOutputs}) {
       if (!testing::Test::HasFailure()) (this->*step)();
     }
   }
-
- private:
-  static constexpr const char* kInputName = "memory/0";
-  static constexpr const char* kOutputName = "memory/1";
 
   uint64_t DrawBelow(uint64_t limit) { return loop_.GenerateRandom() % limit; }
   // The mean is about a fifth of `max_milliseconds`.
@@ -59,8 +63,10 @@ class ResumeSimulator {
     producer.PinToHost(GetHolder());
     ASSERT_TRUE(loop_.RunTask(producer.PutObject(kInputName, 100)).ok());
     const VersionReference input{kInputName, 1};
-    for (uint64_t count = 50 + DrawBelow(30); count > 0; --count) {
-      ASSERT_TRUE(loop_.RunTask(producer.PutObject(kOutputName, 70'000, input)).ok());
+    // A deleted copy stays readable in a pack file, but not in a file of its own.
+    const uint64_t size = DrawBelow(2) == 0 ? 70'000 : 280'000;
+    for (uint64_t count = (3500 + DrawBelow(2100)) * 1000 / size; count > 0; --count) {
+      ASSERT_TRUE(loop_.RunTask(producer.PutObject(kOutputName, size, input)).ok());
       if (promises_.GetKnownVersion(kOutputName) < 3) loop_.RunFor(1s);  // For the workers' checks.
     }
     RunForRandomTime(6000);
@@ -73,7 +79,7 @@ class ResumeSimulator {
     }
   }
 
-  void ResumeWithLateHolder() {
+  void StopSpace() {
     SimulatedSession session(loop_, space_.DrawHost());
     session::ShutdownRequest request;
     request.timeout = 60s;
@@ -84,6 +90,18 @@ class ResumeSimulator {
                                       [](const auto& host) { return host.process != nullptr; });
         },
         60s));
+  }
+
+  // The holder is above its limit, and moves flushed copies to the other nodes.
+  void ResumeWithSmallerHolder() {
+    GetHolder().store_options.disk_bytes /= 4;
+    for (SimulatedHost& host : space_.hosts()) StartNode(host);
+    loop_.RunFor(20s);
+    const CapacityUsage usage = GetHolder().process->store->GetCapacityUsage();
+    EXPECT_LE(usage.used_bytes, usage.limit_bytes);
+  }
+
+  void ResumeWithLateHolder() {
     // The outputs take replicas if their workers return late.
     const bool are_workers_late = DrawBelow(2) == 0;
     if (are_workers_late) worker_tasks_.CancelAll();
@@ -152,8 +170,12 @@ class ResumeSimulator {
   TaskGroup worker_tasks_;
 };
 
-TEST(ResumeSimulationTest, FlushedVersionsSurviveLaterCrashes) {
-  ForEachSeed(8, [](uint64_t seed) { ResumeSimulator(seed).Run(); });
+TEST(ResumeSimulationTest, RegeneratedVersionsSurviveLaterCrashes) {
+  ForEachSeed(8, [](uint64_t seed) { ResumeSimulator(seed).RunWithLateHolder(); });
+}
+
+TEST(ResumeSimulationTest, MovedVersionsSurviveLaterCrashes) {
+  ForEachSeed(6, [](uint64_t seed) { ResumeSimulator(seed).RunWithSmallerHolder(); });
 }
 
 }  // namespace
