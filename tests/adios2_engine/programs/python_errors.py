@@ -2,10 +2,9 @@
 
 import json
 
+import adios2
 import numpy as np
 from adios2.bindings import Mode, StepMode
-
-import adios2
 
 adios = adios2.Adios()
 

@@ -2,9 +2,8 @@
 
 import sys
 
-import numpy as np
-
 import adios2
+import numpy as np
 
 mode, engine, name = sys.argv[1:]
 adios = adios2.Adios()
