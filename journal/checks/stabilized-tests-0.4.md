@@ -25,12 +25,16 @@ expected failure. The question was whether a test still detects each violation o
 | `test_pins_expire` | Stricter: at the default `--max-pinned` the checkpoints could release the pins themselves. |
 | `start_paused_checkpoint` | Stricter: the pause is certain, after at most 512 of 3,000 objects have been read. |
 | `put_dependents` puts 32 batches instead of one burst | The burst was setup. More than half must still rely on lineage, with up to 62 concurrent puts. |
-| Three tests of `test_lineage_scenarios` use `put_dependent_output` | It fails for a put that takes replicas without a late answer. The order of events and the count of regenerations are asserted as before. |
+| Three tests of `test_lineage_scenarios` use `put_dependent_output` | It fails for a put that takes replicas without a late answer or a suspicion. The order of events and the count of regenerations are asserted as before. |
 | `test_membership` (2 tests) | What a drain or a refused process must leave is still asserted at once. Only an unrelated suspicion may pass first. |
 | `test_failover_from_hung_disk` runs on tmpfs | The hang is injected, and the limit of 9 s is unchanged. |
 | Six drains pass `--allow-capacity-loss`; `DrainOfTheOnlyLargeNodeOfARackLeavesCapacityForAPut` | A changed policy. They reach the same states, and the last also asserts the refusal. |
 | `PlannedAssignmentIsEvenFromTheFirstBurstAndSticky` | A changed policy: a name may leave its producer's domain in the second burst, at the cost of one other move. Both bursts must be even, and the third must equal the second. |
 | `SubscriptionFixture`, `FakeHolder`, the simulated links and `RateLimitedRpc`, `capacity_model_test` | The models follow the product more closely. No limit changed. |
+| The history checker accepts a repeated event that has its own `nack` or expired `ack_timeout` | Without either, as in every earlier workload, each repeat is a violation as before. |
+| `wait_for_verified_workers` puts further samples | It is setup. `test_outputs_are_readable_after_one_failure` still requires restarted workers to count without a new put. |
+| `test_pins_cause_no_log_writes_in_an_idle_space`: 60 s instead of 20 | A write for each check of a pin would never leave the logs idle for two checks. |
+| `ResumeSimulationTest`, the handshake's fuzzer, the C and Fortran tests that delete their streams | A second object size and scenario, with the same checks; the new relay plane; the same assertions. |
 | Mutation `i3-drop-ignores-generation`; three removed expected failures | The same bug on a rewritten line; the same or stronger conditions. |
 
 ## New skips and expected failures
@@ -39,12 +43,14 @@ expected failure. The question was whether a test still detects each violation o
 | --- | --- |
 | `ReserveTest` with `kKillsBesidePuts` | An open bug, and a strict expected failure: puts can exceed the limit that keeps capacity for repair. |
 | `test_group_drains` keeps its expected failure | It is not strict, so it detects nothing. `PlanThatHasNotStartedDoesNotKeepAMemberFromTakingABacklog` covers the stall that was traced. |
+| `test_max_in_flight_after_a_leader_change`, and the wider exception in the manual | An open bug: the limit should hold through a change of leader, and the manual's sentence is no fix. The test fails in only about half of its runs, so its mark cannot be strict. |
 | The tests of `start_paused_checkpoint` skip under sanitizers | They need the preloaded fault library. The release build runs them. |
 | Two ADIOS2 tests skip without a second version of ADIOS2, or without the wheel | `.ci/run` provides both, but the wheel only with 8 cores or more. |
 
 ## Still weaker
 
 - No test fails if the timer of the rule for pinned copies is removed while its message stays.
+- `put_dependent_output` accepts a put with replicas once any node has logged a suspicion, at any earlier time. Runs without one keep the check, so a systematic bug still fails.
 - The random simulations no longer drain a node that takes three quarters of the usable capacity with it, because the controller refuses. Only scripted tests reach that state.
 - A stall of up to 60 s before a put or read in a full space succeeds is no failure any more. That is a matter of speed, which no timed test may assert.
 - With a slow part, the report of `bench campaign` accepts more finished ranks than it expects. Its driver still waits for every healthy rank.
