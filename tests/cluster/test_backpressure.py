@@ -28,7 +28,7 @@ def test_full_space_refuses_puts_and_keeps_every_version(start_cluster, size):
 
     assert 'stream "snapshot" holds' in str(error)
     assert f'group "analysis" has not acknowledged {len(infos)}' in str(error)
-    usable_bytes = cluster.get_status()["usable_capacity_bytes"]
+    usable_bytes = cluster.get_usage()["usable_capacity_bytes"]
     assert usable_bytes == pytest.approx(5 / 6 * 2 / 3 * 4 * 74 * MIB / 2, rel=0.001)
     assert 0.82 * usable_bytes < size * len(infos) <= usable_bytes + 2 * size
     for node in cluster.get_status()["nodes"]:
