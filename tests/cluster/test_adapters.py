@@ -10,6 +10,8 @@ from harness import run_program
 
 ADAPTER_COUNT = 3
 OBJECT_BYTES = 8_000_000
+# Transfers skip a silent adapter for up to 15 s, which can begin just before its repair.
+MAX_RECOVERY_SECONDS = 30
 
 
 @pytest.fixture
@@ -29,9 +31,10 @@ def hand_off(writer, reader):
     payload = os.urandom(OBJECT_BYTES)
     info = writer.put("snapshot", payload, timeout=60)
     assert reader.get("snapshot", version=info.version, timeout=60).data == payload
+    writer.retire("snapshot", info.version, timeout=60)
 
 
-def wait_until_adapter_is_used(cluster, network, adapter_index):
+def wait_until_adapter_is_used(cluster, network, adapter_index, timeout=60):
     node = cluster.nodes[0]
     writer, reader = network.connect(node), network.connect(cluster.nodes[1])
 
@@ -40,7 +43,7 @@ def wait_until_adapter_is_used(cluster, network, adapter_index):
         hand_off(writer, reader)
         return read_sent_bytes(node, adapter_index) - previous_bytes > OBJECT_BYTES / 6
 
-    cluster.wait_until(is_adapter_used, description=f"chunks on adapter {adapter_index}")
+    cluster.wait_until(is_adapter_used, timeout, f"chunks on adapter {adapter_index}")
 
 
 def test_chunks_use_every_adapter(space):
@@ -63,7 +66,7 @@ def test_node_continues_without_an_adapter_and_uses_it_after_its_repair(space, a
     hand_off(clients[0], clients[1])
 
     repair_adapter(cluster.nodes[0], adapter_index)
-    wait_until_adapter_is_used(cluster, network, adapter_index)
+    wait_until_adapter_is_used(cluster, network, adapter_index, MAX_RECOVERY_SECONDS)
 
 
 def test_status_names_a_failed_adapter(space):
