@@ -221,7 +221,9 @@ Status ChangeStream(ClusterMap& map, const std::string& stream, const session::S
     return DeleteStream(map, stream, applied_epoch.value_or(map.epoch));
   }
   if (std::holds_alternative<session::StreamReopening>(change)) {
-    if (is_declared) entry->state = StreamState::kOpen;
+    if (!is_declared || entry->state == StreamState::kOpen) return {};
+    entry->state = StreamState::kOpen;
+    entry->closure_epoch = map.epoch;
     return {};
   }
   if (!is_declared) {

@@ -105,7 +105,7 @@ struct StreamEntry {
   // update with `force` sets a condition, each shard spares those that it had before. See
   // Retention::SpareVersions.
   bool spares_earlier_versions = false;
-  Epoch closure_epoch{};  // Of the latest closure. 0 if an earlier build made it.
+  Epoch closure_epoch{};  // Of the latest closure or reopening. 0 if an earlier build made it.
   // The tolerated_failures of the space from which the stream was copied, if that was lower. A
   // creation there stored this value as unset, and a restarted stage repeats that creation.
   std::optional<uint32_t> source_tolerated_failures;

@@ -268,9 +268,16 @@ Task<Result<session::ChangeStreamReply>> HandleChangeStream(AdminContext context
 }
 
 Task<Result<StreamInfo>> HandleGetStream(AdminContext context, session::GetStreamRequest request) {
-  const Result<StreamEntry> entry =
-      co_await ReadStream(context, request.stream, context.loop.MakeDeadline(request.timeout));
+  const TimePoint deadline = context.loop.MakeDeadline(request.timeout);
+  const Result<StreamEntry> entry = co_await ReadStream(context, request.stream, deadline);
   ROSTRUM_CO_RETURN_IF_ERROR(entry);
+  // The shards decide whether a put commits and a subscription ends, so the reply must not precede
+  // their application of the state that it reports.
+  const Epoch state_epoch = std::max(entry->closure_epoch, entry->deletion_epoch);
+  if (state_epoch != Epoch{}) {
+    const Status status = co_await context.AwaitShards(state_epoch, deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(status);
+  }
   StreamInfo info{entry->options, entry->state == StreamState::kClosed};
   info.options.tolerated_failures =
       entry->options.tolerated_failures.value_or(context.view.map().tolerated_failures);

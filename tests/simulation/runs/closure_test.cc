@@ -1,4 +1,6 @@
 // The verdict on the steps of a closed stream holds on every shard, also after a reopening.
+#include "protocol/step_session_messages.h"
+#include "protocol/stream_messages.h"
 #include "simulation/runs/run_fixture.h"
 
 namespace rostrum {
@@ -40,6 +42,68 @@ TEST(ClosureTest, LinkCutAtAnyTimeLetsNoIncompleteStepComplete) {
   }
   EXPECT_GT(event_count, 0);
 }
+
+// A client acts as soon as get_stream shows another client's change. Gossip delays that change,
+// because it closely follows another. The parameter is the index of the client's host.
+class ObservedChangeTest : public testing::TestWithParam<size_t> {
+ protected:
+  void SetUp() override {
+    space_.CreateStream({});
+    ASSERT_TRUE(space_.BeginRun().ok());
+    space_.loop.RunFor(1s);
+  }
+
+  session::ChangeStreamRequest MakeChange(session::StreamChange change) {
+    ++change_count_;
+    return {{ClientId{1'000}, change_count_}, "s", std::move(change), {}, change_count_};
+  }
+
+  void ObserveChange(session::StreamChange change, bool is_closed) {
+    tasks_.Spawn(ResolveFuture(space_.StartCall(MakeChange(std::move(change))), reply_));
+    while (space_.Call(session::GetStreamRequest{"s"}, host_index_)->is_closed != is_closed) {
+      space_.loop.RunFor(100us);
+    }
+  }
+
+  void ObserveReopening() {
+    ASSERT_FALSE(space_.Call(MakeChange(session::StreamClosure()))->retry_change_count);
+    ObserveChange(session::StreamReopening(), /*is_closed=*/false);
+  }
+
+  RunSpace space_;
+  const size_t host_index_ = GetParam();
+  uint64_t change_count_ = 0;
+  const Future<Result<session::ChangeStreamReply>> reply_{space_.loop};
+  TaskGroup tasks_;
+};
+
+TEST_P(ObservedChangeTest, StepSubscriptionAfterAReopeningDoesNotEnd) {
+  ObserveReopening();
+  const session::PollStepRequest poll{
+      .member = {"s"}, .cursor = *space_.Call(session::BeginStepsRequest{"s"}, host_index_)};
+  EXPECT_FALSE(space_.Call(poll, host_index_)->has_ended);
+}
+
+TEST_P(ObservedChangeTest, SubscriptionAfterAReopeningDoesNotEnd) {
+  ObserveReopening();
+  const session::SubscribeRequest request{SubscriptionId{1}, {space_.GetName(1)}};
+  ASSERT_TRUE(space_.Call(request, host_index_).ok());
+  EXPECT_FALSE(space_.Call(session::PollRequest{request.subscription, 1s}, host_index_)->has_ended);
+}
+
+TEST_P(ObservedChangeTest, PutAfterAReopeningCommits) {
+  ObserveReopening();
+  EXPECT_EQ(space_.Put(1, 1, 1, host_index_), ErrorCode::kOk);
+}
+
+TEST_P(ObservedChangeTest, PutAfterAClosureIsRefused) {
+  const session::StreamChange update = StreamUpdate{.add_groups = {"g"}, .force = true};
+  ASSERT_FALSE(space_.Call(MakeChange(update))->retry_change_count);
+  ObserveChange(session::StreamClosure(), /*is_closed=*/true);
+  EXPECT_NE(space_.Put(1, 1, 1, host_index_), ErrorCode::kOk);
+}
+
+INSTANTIATE_TEST_SUITE_P(Hosts, ObservedChangeTest, testing::Range<size_t>(0, 4));
 
 }  // namespace
 }  // namespace rostrum
