@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "buffers.h"
+#include "client/binding_support.h"
 #include "rostrum/step.h"
 #include "selections.h"
 
@@ -102,6 +103,10 @@ nb::list ReadMany(Handle<Step>& step, const nb::list& requests, nb::handle timeo
   return payloads;
 }
 
+void RecordGet(Handle<Step>& step, nb::handle name, bool is_lost) {
+  client::RecordStepGet(*step, ToText("name", name), is_lost);
+}
+
 void AckStep(Handle<Step>& step, nb::handle timeout) {
   RunBlocking(ToTimeout(timeout), [&](const CallOptions& call) { return step->Ack(call); });
 }
@@ -137,6 +142,7 @@ void BindSteps(nb::module_& module) {
       .def("describe_array", DescribeGlobalArray, any, any)
       .def("list_blocks", ListBlocks, any, any)
       .def("read_many", ReadMany, any, any)
+      .def("record_get", RecordGet, any, any)
       .def("ack", AckStep, any);
   using SubscriptionHandle = Handle<StepSubscription>;
   nb::class_<SubscriptionHandle>(module, "StepSubscription")

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from rostrum._output_staging import open_output
 from rostrum._payload import decode_dtype, decode_payload
-from rostrum.errors import InvalidArgumentError, NotFoundError
+from rostrum.errors import InvalidArgumentError, LostError, NotFoundError
 from rostrum.objects import DEFAULT_TIMEOUT, Object
 
 if TYPE_CHECKING:
@@ -137,7 +137,13 @@ class Step:
         """Return this step's version of `name`. `options` are those of `Client.get`."""
         if name not in self._versions:
             raise NotFoundError(f"step {self.step} of stream {self.stream!r} has no name {name!r}")
-        return self._client.get(name, self._versions[name], epoch=self._epoch, **options)
+        try:
+            result = self._client.get(name, self._versions[name], epoch=self._epoch, **options)
+        except LostError:
+            self._native.record_get(name, True)
+            raise
+        self._native.record_get(name, False)
+        return result
 
     def ack(self, timeout: float | None = DEFAULT_TIMEOUT) -> None:
         """Acknowledge every version for the group, or as this reader. Does nothing without one."""

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "rostrum/client.h"
+#include "rostrum/step.h"
 
 namespace rostrum::client {
 
@@ -17,5 +18,8 @@ Client RecreateClient(const ConnectOptions& options, uint64_t space_id);
 
 // The part of Client::Close that waits until no version relies on the client's recipe workers.
 Status StopWorkers(Client& client, const CallOptions& call);
+
+// Gives `step` the result of a Client::Get that replaces Step::Get, for a later Step::Ack.
+void RecordStepGet(Step& step, std::string_view name, bool is_lost);
 
 }  // namespace rostrum::client

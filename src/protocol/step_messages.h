@@ -5,6 +5,7 @@
 #include <compare>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,9 @@ struct StepKey {
 
   auto operator<=>(const StepKey&) const = default;
 };
+
+// The names whose version of a step a reader has found lost, and has not read since.
+using LostNames = std::set<std::string>;
 
 // What a shard has applied of a stream.
 struct StreamProgress {
@@ -132,6 +136,7 @@ struct ReportReadStepsRequest {
     std::vector<StepKey> completed_steps;  // Those of `read_steps` that every reader has read.
     // The steps that this reader has read, and that are not consumed, unless they are very many.
     std::optional<std::vector<StepKey>> pending_steps;
+    std::map<StepKey, LostNames> lost_names;  // Of `completed_steps`, from all readers.
   };
 
   GroupId shard{};
@@ -143,7 +148,8 @@ struct ReportReadStepsRequest {
   bool is_start = false;
   ReaderStart start;  // Without `is_start`: from the reply to that request.
   std::vector<StepKey> read_steps;
-  std::vector<StepKey> consumed_steps;  // Their versions have been acknowledged.
+  std::vector<StepKey> consumed_steps;      // Their versions have been acknowledged.
+  std::map<StepKey, LostNames> lost_names;  // Of `read_steps`.
 };
 
 }  // namespace rostrum

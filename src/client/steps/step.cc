@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "client/binding_support.h"
 #include "client/get/output_binding.h"
 #include "client/steps/step_versions.h"
 #include "protocol/names.h"
@@ -93,7 +94,20 @@ Step::Impl::Impl(std::shared_ptr<Client::Impl> client, std::string_view stream,
       reply_(SortVersions(std::move(reply))),
       acknowledge_(std::move(acknowledge)) {
   versions_.reserve(reply_.versions.entries.size());
-  for (const auto& entry : reply_.versions.entries) versions_.push_back(entry.info);
+  for (const auto& entry : reply_.versions.entries) {
+    versions_.push_back(entry.info);
+    if (!entry.status.ok()) lost_names_.insert(entry.info.name);
+  }
+}
+
+void Step::Impl::RecordReadResult(std::string_view name, ErrorCode code) {
+  const std::lock_guard lock(mutex_);
+  if (code == ErrorCode::kLost) lost_names_.emplace(name);
+  if (code == ErrorCode::kOk && !lost_names_.empty()) lost_names_.erase(std::string(name));
+}
+
+void client::RecordStepGet(Step& step, std::string_view name, bool is_lost) {
+  Step::Impl::GetImpl(step).RecordReadResult(name, is_lost ? ErrorCode::kLost : ErrorCode::kOk);
 }
 
 Result<const client::StepLayout*> Step::Impl::LoadLayout(client::CallContext& call) {
@@ -102,6 +116,9 @@ Result<const client::StepLayout*> Step::Impl::LoadLayout(client::CallContext& ca
   lock.unlock();
   auto headers = client::StepVersionReader(*client_->GetSession(), reply_).ReadHeaders(call);
   ROSTRUM_RETURN_IF_ERROR(headers);
+  for (size_t index = 0; index < headers->size(); ++index) {
+    if (!(*headers)[index].ok()) RecordReadResult(versions_[index].name, (*headers)[index].code());
+  }
   auto layout =
       std::make_unique<client::StepLayout>(client::AssembleLayout(versions_, std::move(*headers)));
   lock.lock();
@@ -174,6 +191,9 @@ Result<std::vector<Object>> Step::Impl::ReadArrays(std::span<const ArrayRead> re
   const auto statuses =
       client::StepVersionReader(*client_->GetSession(), reply_).ReadParts(parts, call);
   ROSTRUM_RETURN_IF_ERROR(statuses);
+  for (size_t index = 0; index < parts.size(); ++index) {
+    RecordReadResult(versions_[parts[index].version_index].name, (*statuses)[index].code());
+  }
   for (const Status& status : *statuses) ROSTRUM_RETURN_IF_ERROR(status);
   return objects;
 }
@@ -234,12 +254,18 @@ Result<Object> Step::Get(std::string_view name, const GetOptions& options,
   step_options.selector.version = info->version;
   step_options.wait = false;
   step_options.epoch = GetEpoch();
-  return Client(impl_->client_).Get(name, step_options, call);
+  Result<Object> object = Client(impl_->client_).Get(name, step_options, call);
+  impl_->RecordReadResult(name, object.code());
+  return object;
 }
 
 Status Step::Ack(const CallOptions& call) {
   client::CallContext context(call);
-  return impl_->acknowledge_ ? impl_->acknowledge_(impl_->reply_, context) : Status();
+  if (!impl_->acknowledge_) return {};
+  std::unique_lock lock(impl_->mutex_);
+  const LostNames lost_names = impl_->lost_names_;
+  lock.unlock();
+  return impl_->acknowledge_(impl_->reply_, lost_names, context);
 }
 
 Result<uint64_t> client::ValidateStepSource(std::string_view stream,

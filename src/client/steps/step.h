@@ -14,7 +14,8 @@ namespace rostrum {
 
 class Step::Impl {
  public:
-  using Acknowledger = std::function<Status(const session::StepReply&, client::CallContext&)>;
+  using Acknowledger =
+      std::function<Status(const session::StepReply&, const LostNames&, client::CallContext&)>;
 
   // It reads the headers at once if that is possible, so that they outlast the step's retirement.
   // `acknowledge` is null without a group.
@@ -24,6 +25,10 @@ class Step::Impl {
 
   Impl(std::shared_ptr<Client::Impl> client, std::string_view stream, session::StepReply reply,
        Acknowledger acknowledge);
+
+  static Impl& GetImpl(Step& step) { return *step.impl_; }
+  // `code` is the result of a read of the step's version of `name`.
+  void RecordReadResult(std::string_view name, ErrorCode code);
 
  private:
   friend class Step;
@@ -43,6 +48,7 @@ class Step::Impl {
   const Acknowledger acknowledge_;
   std::vector<VersionInfo> versions_;
   std::mutex mutex_;
+  LostNames lost_names_;  // An ack must not retire their versions, also if those have returned.
   std::unique_ptr<const client::StepLayout> layout_;  // It is set once.
   client::ForkGuard fork_guard_{mutex_, {}};
 };

@@ -28,13 +28,14 @@ void StepGroupMember::HoldStep(StepKey step) {
   if (!reader_) held_steps_.insert(step);
 }
 
-Status StepGroupMember::AckStep(const session::StepReply& step, CallContext& call) {
+Status StepGroupMember::AckStep(const session::StepReply& step, const LostNames& lost_names,
+                                CallContext& call) {
   std::unique_lock lock(mutex_, std::defer_lock);
   if (reader_) {
     constexpr size_t kMaxReadStepCount = 65536;
     lock.lock();
     if (read_steps_.size() == kMaxReadStepCount) read_steps_.erase(read_steps_.begin());
-    read_steps_[step.key] = 0;
+    read_steps_[step.key] = {.lost_names = lost_names};
     lock.unlock();
     while (true) {
       const Result<bool> has_more_steps = ReportReadSteps(/*is_start=*/false, call);
@@ -50,7 +51,7 @@ Status StepGroupMember::AckStep(const session::StepReply& step, CallContext& cal
                                 .first_version = entry.info.version,
                                 .last_version = entry.info.version,
                                 .call_epoch = step.epoch,
-                                .is_lost_event = !entry.status.ok()});
+                                .is_lost_event = lost_names.contains(entry.info.name)});
   }
   for (const Status& status : SendAcknowledgements(*session_, acknowledgements, call)) {
     ROSTRUM_RETURN_IF_ERROR(status);
@@ -110,10 +111,11 @@ Result<bool> StepGroupMember::ReportReadSteps(bool is_start, CallContext& call) 
   ROSTRUM_RETURN_IF_ERROR(fence_);
   request.start = start_;
   const uint64_t known_table_id = table_id_;
-  for (const auto& [step, table_id] : read_steps_) {
-    if (table_id != table_id_ && request.read_steps.size() < kMaxReportedStepCount) {
+  for (const auto& [step, read_step] : read_steps_) {
+    if (read_step.table_id != table_id_ && request.read_steps.size() < kMaxReportedStepCount) {
       request.read_steps.push_back(step);
-    } else if (table_id == table_id_ &&
+      if (!read_step.lost_names.empty()) request.lost_names[step] = read_step.lost_names;
+    } else if (read_step.table_id == table_id_ &&
                reported_steps.size() < 2 * ReportReadStepsRequest::kMaxStepCount) {
       reported_steps.push_back(step);
     }
@@ -126,7 +128,11 @@ Result<bool> StepGroupMember::ReportReadSteps(bool is_start, CallContext& call) 
 
   start_ = reply->message.start;
   table_id_ = reply->message.table_id;
-  for (const StepKey step : request.read_steps) read_steps_[step] = table_id_;
+  for (const StepKey step : request.read_steps) {
+    // Another thread's report may have consumed the step.
+    if (const auto entry = read_steps_.find(step); entry != read_steps_.end())
+      entry->second.table_id = table_id_;
+  }
   for (const StepKey step : reply->message.completed_steps) read_steps_.erase(step);
   if (const auto& pending_steps = reply->message.pending_steps;
       pending_steps && table_id_ == known_table_id) {
@@ -134,8 +140,8 @@ Result<bool> StepGroupMember::ReportReadSteps(bool is_start, CallContext& call) 
       if (!std::ranges::binary_search(*pending_steps, step)) read_steps_.erase(step);
     }
   }
-  return std::ranges::any_of(read_steps_,
-                             [this](const auto& entry) { return entry.second != table_id_; });
+  return std::ranges::any_of(
+      read_steps_, [this](const auto& entry) { return entry.second.table_id != table_id_; });
 }
 
 }  // namespace rostrum::client

@@ -31,11 +31,16 @@ class StepGroupMember {
   // The delivered steps that a member which shares them has not acknowledged, in order.
   std::vector<StepKey> ListHeldSteps();
   void HoldStep(StepKey step);
-  Status AckStep(const session::StepReply& step, CallContext& call);
+  Status AckStep(const session::StepReply& step, const LostNames& lost_names, CallContext& call);
   // Releases the held steps, and waits briefly for that.
   void Leave();
 
  private:
+  struct ReadStep {
+    uint64_t table_id = 0;  // Of the table that has the step, or 0.
+    LostNames lost_names;
+  };
+
   void RunRenewals();
   Status RenewLeases(bool releases_steps, CallContext& call);
   // Sends one request, with the read steps that the home shard's leader lacks. Returns whether it
@@ -55,8 +60,7 @@ class StepGroupMember {
   uint64_t table_id_ = 0;
   ReaderStart start_;
   Status fence_;  // A replaced reader stays replaced, also after its successor has ended.
-  // Of a collective reader, until they are consumed: the id of the table that has each, or 0.
-  std::map<StepKey, uint64_t> read_steps_;
+  std::map<StepKey, ReadStep> read_steps_;  // Of a collective reader, until they are consumed.
 };
 
 }  // namespace rostrum::client

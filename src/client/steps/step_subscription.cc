@@ -95,10 +95,11 @@ class StepSubscription::Impl : public std::enable_shared_from_this<Impl> {
       if (reply.code() != ErrorCode::kUnavailable) ROSTRUM_RETURN_IF_ERROR(reply);
       if (reply.ok() && *reply) {
         const auto acknowledge = [self = shared_from_this()](const session::StepReply& step,
+                                                             const LostNames& lost_names,
                                                              client::CallContext& ack_call) {
           const auto current_member = self->GetMember(ack_call);
           if (!current_member.ok() || !*current_member) return current_member.status();
-          return (*current_member)->AckStep(step, ack_call);
+          return (*current_member)->AckStep(step, lost_names, ack_call);
         };
         return std::optional(
             Step::Impl::CreateStep(client_, stream_, std::move(**reply), acknowledge, call));

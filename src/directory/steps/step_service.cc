@@ -80,20 +80,24 @@ Task<Result<ReportReadStepsRequest::Reply>> StepService::Serve(ReportReadStepsRe
   ROSTRUM_CO_RETURN_IF_ERROR(AdmitReader(request, group));
 
   ReportReadStepsRequest::Reply reply{.table_id = table_id_, .start = request.start};
-  for (const StepKey step : request.consumed_steps) group.read_ranks.erase(step);
+  for (const StepKey step : request.consumed_steps) group.pending_steps.erase(step);
   for (const StepKey step : request.read_steps) {
-    std::set<uint32_t>& ranks = group.read_ranks[step];
-    ranks.insert(request.rank);
-    if (ranks.size() == group.size) reply.completed_steps.push_back(step);
-    if (group.read_ranks.size() > kMaxPendingStepCount) {
-      group.read_ranks.erase(group.read_ranks.begin());
+    PendingStep& pending = group.pending_steps[step];
+    pending.read_ranks.insert(request.rank);
+    pending.lost_names.merge(request.lost_names[step]);
+    if (pending.read_ranks.size() == group.size) {
+      reply.completed_steps.push_back(step);
+      if (!pending.lost_names.empty()) reply.lost_names[step] = pending.lost_names;
+    }
+    if (group.pending_steps.size() > kMaxPendingStepCount) {
+      group.pending_steps.erase(group.pending_steps.begin());
     }
   }
   if (request.read_steps.empty() &&
-      group.read_ranks.size() <= ReportReadStepsRequest::kMaxStepCount) {
+      group.pending_steps.size() <= ReportReadStepsRequest::kMaxStepCount) {
     std::vector<StepKey>& pending_steps = reply.pending_steps.emplace();
-    for (const auto& [step, ranks] : group.read_ranks) {
-      if (ranks.contains(request.rank)) pending_steps.push_back(step);
+    for (const auto& [step, pending] : group.pending_steps) {
+      if (pending.read_ranks.contains(request.rank)) pending_steps.push_back(step);
     }
   }
   co_return reply;
@@ -107,7 +111,7 @@ Status StepService::AdmitReader(const ReportReadStepsRequest& request, Group& gr
   if (group.size != request.size && request.start > group.latest_start) {
     group.size = request.size;
     group.readers.clear();
-    group.read_ranks.clear();
+    group.pending_steps.clear();
   }
   if (group.size == request.size) {
     group.latest_start = std::max(group.latest_start, request.start);
@@ -115,8 +119,9 @@ Status StepService::AdmitReader(const ReportReadStepsRequest& request, Group& gr
     if (reader.member == request.member.id) return {};
     if (request.start > reader.start) {
       reader = {request.member.id, request.start};
-      for (auto& [step, ranks] : group.read_ranks) ranks.erase(request.rank);
-      std::erase_if(group.read_ranks, [](const auto& entry) { return entry.second.empty(); });
+      for (auto& [step, pending] : group.pending_steps) pending.read_ranks.erase(request.rank);
+      std::erase_if(group.pending_steps,
+                    [](const auto& entry) { return entry.second.read_ranks.empty(); });
       return {};
     }
   }
@@ -149,7 +154,7 @@ Result<StepService::Group*> StepService::OpenGroup(const StepGroupMemberId& memb
   const StreamRuns& runs = context_.state().runs().GetStream(member.stream);
   if (std::exchange(group.rollback_revision, runs.record.rollback.revision) !=
       runs.record.rollback.revision) {
-    std::erase_if(group.read_ranks, [&](const auto& entry) {
+    std::erase_if(group.pending_steps, [&](const auto& entry) {
       return entry.first.generation < GetStepGeneration(runs.rollbacks, entry.first.step);
     });
   }
@@ -164,12 +169,12 @@ void StepService::RemoveExpiredState() {
     std::erase_if(group.leases,
                   [&](const auto& entry) { return loop.HasPassed(entry.second.expiry_time); });
     if (context_.state().map().GetStream(key.first).deletion_epoch > group.deletion_epoch) {
-      group.read_ranks.clear();
+      group.pending_steps.clear();
     }
   }
   std::erase_if(groups_, [&](const auto& entry) {
     const Group& group = entry.second;
-    return group.read_ranks.empty() &&
+    return group.pending_steps.empty() &&
            loop.HasPassed(group.request_time + context_.GetFailureTimeout());
   });
 }

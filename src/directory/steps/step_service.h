@@ -36,6 +36,11 @@ class StepService {
     ReaderStart start;
   };
 
+  struct PendingStep {
+    std::set<uint32_t> read_ranks;
+    LostNames lost_names;
+  };
+
   struct Group {
     Epoch deletion_epoch{};
     Revision rollback_revision = 0;
@@ -43,8 +48,8 @@ class StepService {
     std::map<StepKey, Lease> leases;
     uint32_t size = 0;  // Of the collective readers.
     ReaderStart latest_start;
-    std::map<uint32_t, Reader> readers;                // By rank.
-    std::map<StepKey, std::set<uint32_t>> read_ranks;  // Until the step is consumed.
+    std::map<uint32_t, Reader> readers;            // By rank.
+    std::map<StepKey, PendingStep> pending_steps;  // Until the step is consumed.
   };
 
   // Fails with kNotFound if the stream was deleted after `epoch`.

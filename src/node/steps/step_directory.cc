@@ -139,7 +139,7 @@ Task<Result<StreamSteps>> StepDirectory::LookUpStep(std::string stream, int64_t 
 }
 
 Task<Status> StepDirectory::AckVersions(const StreamSteps& steps, const std::string& group,
-                                        TimePoint deadline) {
+                                        const LostNames& lost_names, TimePoint deadline) {
   std::map<GroupId, AckBatchRequest> requests;
   std::vector<Task<Result<std::vector<Status>>>> calls;
   const auto send_request = [&](GroupId shard, AckBatchRequest& request) {
@@ -151,13 +151,14 @@ Task<Status> StepDirectory::AckVersions(const StreamSteps& steps, const std::str
     const GroupId shard = view_.map().GetShard(version.record.object.name);
     AckBatchRequest& request = requests[shard];
     if (request.acknowledgements.size() == kMaxAcksPerBatch) send_request(shard, request);
+    const bool is_lost = !version.status.ok() || lost_names.contains(version.record.object.name);
     request.acknowledgements.push_back({.shard = shard,
                                         .name = version.record.object.name,
                                         .group = group,
                                         .first_version = version.record.version,
                                         .last_version = version.record.version,
                                         .call_epoch = steps.progress.applied_epoch,
-                                        .is_lost_event = !version.status.ok()});
+                                        .is_lost_event = is_lost});
   }
   for (auto& [shard, request] : requests) send_request(shard, request);
   const auto replies = co_await RunAll(loop_, std::move(calls));

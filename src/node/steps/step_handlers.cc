@@ -159,10 +159,13 @@ Task<Result<ReportReadStepsRequest::Reply>> StepHandlers::ReportReadSteps(
     if (lookup->progress.deletion_epoch > report.epoch) {
       co_return MakeError(ErrorCode::kNotFound, "stream {:?} was deleted", member.stream);
     }
-    const Status status = co_await directory_.AckVersions(*lookup, member.group, deadline);
+    const LostNames& lost_names = reply->lost_names[key];
+    const Status status =
+        co_await directory_.AckVersions(*lookup, member.group, lost_names, deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(status);
   }
   report.read_steps.clear();
+  report.lost_names.clear();
   report.consumed_steps = reply->completed_steps;
   // If this fails, the steps only stay in the leader's table.
   std::ignore = co_await context_.leaders.Call(report.shard, report, deadline);

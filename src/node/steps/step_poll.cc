@@ -136,7 +136,8 @@ Task<Status> StepPoll::DiscardStep(StepKey key, Scan& scan) {
   ROSTRUM_CO_RETURN_IF_ERROR(status);
   scan.must_repeat = *status != StepStatus::kRetired && *status != StepStatus::kIncomplete;
   if (scan.must_repeat) co_return Status();
-  co_return co_await directory_.AckVersions(steps, group_, deadline_);
+  const LostNames lost_names;
+  co_return co_await directory_.AckVersions(steps, group_, lost_names, deadline_);
 }
 
 Task<Status> StepPoll::DeliverStep(std::vector<StepKey> candidates, Scan& scan) {
