@@ -154,10 +154,11 @@ class Step:
             return None
         dtype = _describe_array(self._native, array, timeout).dtype
         try:
-            element = np.array(value, dtype)
-            if element.ndim == 0 and (dtype.kind not in "biu" or element == value):
+            with np.errstate(over="raise"):
+                element = np.array(value, dtype)
+            if element.ndim == 0 and (dtype.kind not in "biuSU" or element.item() == value):
                 return element.tobytes()
-        except (OverflowError, TypeError, ValueError):
+        except (ArithmeticError, TypeError, ValueError):
             pass
         raise InvalidArgumentError(f"fill_value is {value!r:.200}; it must be one value of {dtype}")
 

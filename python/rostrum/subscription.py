@@ -101,8 +101,15 @@ def encode_acks(events: Iterable[Event]) -> list[_native.AckFields]:
 
 def encode_ranges(ranges: Iterable[tuple[str, int | range]]) -> list[tuple[str, int, int]]:
     """Convert the argument of `Client.ack_ranges`."""
+    if not isinstance(ranges, Iterable):
+        raise InvalidArgumentError(f"ranges is {ranges!r:.200}; it must be an iterable of pairs")
     encoded = []
-    for name, versions in ranges:
+    for pair in ranges:
+        if not isinstance(pair, tuple | list) or len(pair) != 2:
+            raise InvalidArgumentError(
+                f"ranges contains {pair!r:.200}, which is not a (name, version) or (name, range)"
+            )
+        name, versions = pair
         if not isinstance(versions, range):
             encoded.append((name, versions, versions))
         elif versions.step != 1:

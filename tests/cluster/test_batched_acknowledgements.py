@@ -73,6 +73,12 @@ def test_invalid_range_acknowledges_nothing(shared_cluster, stream, versions):
     assert list_backlog(client, stream) == backlog.ranges
 
 
+@pytest.mark.parametrize("ranges", [None, 1, "ab", ("a/0", 1), [("a/0", 1, 2)]])
+def test_ack_ranges_refuses_what_is_no_list_of_pairs(shared_cluster, ranges):
+    with pytest.raises(rostrum.InvalidArgumentError, match="ranges"):
+        shared_cluster.connect().ack_ranges(ranges, GROUP, 0)
+
+
 def test_ack_many_refuses_what_is_no_event_of_its_space(shared_cluster, start_cluster, stream):
     clients = [shared_cluster.connect(), start_cluster(3).connect()]
     for client in clients:

@@ -124,6 +124,19 @@ def test_get_returns_blocks_as_arrays(shared_cluster, stream):
     assert client.get_step(stream, name_count=2).read().tolist() == [0, 1, 1, 2, 3, 4, 0, 1, 2]
 
 
+@pytest.mark.parametrize(
+    ("dtype", "valid_value", "invalid_value"),
+    [("f2", np.inf, 1e9), ("U2", "ab", "abc"), ("U2", "", 1), ("S2", b"ab", b"abc")],
+)
+def test_fill_value_is_never_truncated(shared_cluster, stream, dtype, valid_value, invalid_value):
+    client = shared_cluster.connect()
+    client.put(f"{stream}/0", Block(np.zeros(1, dtype), 0, 2), step=1)
+    step = client.get_step(stream, name_count=1)
+    assert step.read(fill_value=valid_value)[1] == valid_value
+    with pytest.raises(rostrum.InvalidArgumentError, match="fill_value"):
+        step.read(fill_value=invalid_value)
+
+
 def test_gaps_need_a_fill_value(shared_cluster, stream):
     client = shared_cluster.connect()
     client.put(stream, {"c": Block(np.ones((2, 2), "i2"), (1, 1), (3, 4))}, step=1)
