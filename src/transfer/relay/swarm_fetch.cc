@@ -41,12 +41,13 @@ SwarmFetch::SwarmFetch(Rpc& rpc, BulkTransfer& transfer, const SpaceSettings& se
 Task<Status> SwarmFetch::Run() {
   co_await RegisterWithTracker();
   // A tracker that does not answer may be flooded by readers, which must not all go to the holders.
-  if (reader_count_ > 0 && !holder_phase_outcome_.IsReady()) {
-    Status status = co_await FetchFromHolders();
-    if (!status.ok() && (status.code() != ErrorCode::kUnavailable || !HasReceivedChunks())) {
-      co_return status;
-    }
-  }
+  if (reader_count_ == 0 || holder_phase_outcome_.IsReady())
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await FetchFromSwarm());
+  may_leave_swarm_ = false;
+  if (copy_->GetChecksum()) co_return Status();
+  Status status = co_await FetchFromHolders();
+  if (!status.ok() && (status.code() != ErrorCode::kUnavailable || !HasReceivedChunks()))
+    co_return status;
   if (copy_->GetChecksum()) co_return Status();
   co_return co_await FetchFromSwarm();
 }
@@ -57,6 +58,7 @@ void SwarmFetch::AddReader(NodeId reader) {
 }
 
 Task<Status> SwarmFetch::FetchFromHolders() {
+  holder_phase_outcome_ = Future<Status>(loop_);
   TaskGroup tasks;
   tasks.Spawn(
       ResolveFuture(transfer_.Fetch(copy_, {.holders = sources_.holders}), holder_phase_outcome_));
@@ -65,6 +67,9 @@ Task<Status> SwarmFetch::FetchFromHolders() {
 }
 
 Task<Status> SwarmFetch::FetchFromSwarm() {
+  swarm_phase_outcome_ = Future<Status>(loop_);
+  needed_pieces_.clear();
+  transit_count_ = relay_transit_count_ = 0;
   for (PieceIndex piece = 0; piece < layout_.GetPieceCount(); ++piece) {
     const FetchOptions options{.chunk_indexes = layout_.ListChunks(piece)};
     if (!ListMissingChunks(*copy_, options).empty()) needed_pieces_.push_back(piece);
@@ -75,6 +80,7 @@ Task<Status> SwarmFetch::FetchFromSwarm() {
   for (uint32_t i = 0; i < kMaxDownloadCount; ++i) tasks.Spawn(DownloadPieces(i));
   co_await swarm_phase_outcome_.Wait();
   ROSTRUM_CO_RETURN_IF_ERROR(swarm_phase_outcome_.GetValue());
+  if (!needed_pieces_.empty() || transit_count_ > 0) co_return Status();
   co_return co_await AwaitCompletion(loop_, copy_, kNoDeadline);
 }
 
@@ -183,6 +189,7 @@ Task<bool> SwarmFetch::TransferPiece(Peer& peer, PieceIndex piece) {
 
   if (outcome.IsReady() && outcome.GetValue().ok()) {
     on_piece_();
+    if (may_leave_swarm_ && IsOnlyReader()) swarm_phase_outcome_.SetValue({});
   } else {
     needed_pieces_.push_back(piece);
     if (outcome.IsReady()) {
@@ -222,6 +229,12 @@ bool SwarmFetch::IsSuppliedByRelays() const {
                                   : Duration::zero();
   const Duration search_timeout = std::max(silence_timeout_, kOverdueFactor * piece_time);
   return relay_transit_count_ > 0 || !loop_.HasPassed(last_relay_time_ + search_timeout);
+}
+
+// Each grant of a holder names the reader that asked before, and the next reader asks this node.
+bool SwarmFetch::IsOnlyReader() const {
+  return !peers_.HasWorkingReader() &&
+         ChooseTrafficClass(reader_count_) == TrafficClass::kForeground;
 }
 
 bool SwarmFetch::HasReceivedChunks() const {

@@ -13,7 +13,9 @@ namespace rostrum {
 
 // One node's fetch of one object. While there are no more readers than holders, it fetches straight
 // from the holders. With more readers it asks its peers for one piece at a time. A source grants
-// only pieces that it has, so no transfer waits for another and there can be no cycle.
+// only pieces that it has, so no transfer waits for another and there can be no cycle. If the
+// other readers turn out not to exist, it changes to the holders, because a piece at a time costs
+// two round trips each, has one connection per source, and takes no detour.
 class SwarmFetch {
  public:
   SwarmFetch(Rpc& rpc, BulkTransfer& transfer, const SpaceSettings& settings,
@@ -28,6 +30,7 @@ class SwarmFetch {
 
   // Returns early, with success, when the swarm starts.
   Task<Status> FetchFromHolders();
+  // Returns early, with success, if `may_leave_swarm_` and this node is the only reader.
   Task<Status> FetchFromSwarm();
   Task<> RegisterWithTracker();
   Task<> RefreshPeers();
@@ -40,6 +43,7 @@ class SwarmFetch {
 
   Duration GetRetryInterval() const;
   bool IsSuppliedByRelays() const;
+  bool IsOnlyReader() const;
   bool HasReceivedChunks() const;
   bool ShouldGiveUp() const;
 
@@ -53,7 +57,8 @@ class SwarmFetch {
   const PieceLayout layout_;
 
   SwarmPeers peers_;
-  uint32_t reader_count_ = 0;              // 0 until the tracker has answered.
+  uint32_t reader_count_ = 0;    // 0 until the tracker has answered.
+  bool may_leave_swarm_ = true;  // Only once, since each change discards chunks in transit.
   std::vector<PieceIndex> needed_pieces_;  // Neither ready nor in transit.
   uint32_t transit_count_ = 0;
   TimePoint last_transit_time_;

@@ -188,6 +188,41 @@ TEST_F(SwarmRelayTest, ToleratesLostMessagesAndCorruptChunks) {
   EXPECT_EQ(RunAndCountOthers(10 * kTransferTime), 0);
 }
 
+// One piece at a time from each holder would need 64 round trips. The bytes need 1 s.
+class DistantReaderTest : public RelayFixture {
+ protected:
+  static constexpr Duration kRoundTripTime = std::chrono::milliseconds(200);
+
+  DistantReaderTest() {
+    for (uint32_t i = 0; i < kHolderCount; ++i)
+      network_.SetLinkDelay(NodeId{i}, reader_.rpc.local_node(), kRoundTripTime);
+    for (RelayNode& node : nodes_) node.transfer.SetLinkRate(4 * kLinkRate);
+  }
+
+  double MeasureReadSeconds() {
+    const TimePoint start_time = loop_.GetTime();
+    reader_.task.Spawn(ReadObject(reader_));
+    EXPECT_TRUE(loop_.RunUntil([&] { return reader_.outcome.has_value(); }, 10 * kTransferTime));
+    EXPECT_TRUE(reader_.outcome && reader_.outcome->ok());
+    return ToSeconds(loop_.GetTime() - start_time);
+  }
+
+  RelayNode& reader_ = nodes_[kHolderCount];
+};
+
+TEST_F(DistantReaderTest, ReadsFromTheHoldersIfTheTrackerIsSilent) {
+  network_.PauseNode(kTracker);
+  EXPECT_LT(MeasureReadSeconds(), 1 + 7 * ToSeconds(kRoundTripTime));
+}
+
+TEST_F(DistantReaderTest, ReadsFromTheHoldersIfTheOtherReadersHaveLeft) {
+  for (uint32_t i = kHolderCount + 1; i < kHolderCount + 3; ++i) {
+    const RegisterReaderRequest request{object_.id, NodeId{i}};
+    ASSERT_TRUE(loop_.RunTask(nodes_[i].rpc.Call(kTracker, request, kNoDeadline)).ok());
+  }
+  EXPECT_LT(MeasureReadSeconds(), 1 + 6 * ToSeconds(kRoundTripTime));
+}
+
 // The parameter is the index of the holder that the test impairs.
 class LoneReaderTest : public testing::WithParamInterface<uint32_t>, public RelayFixture {
  protected:
