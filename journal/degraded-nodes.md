@@ -77,3 +77,12 @@ The worst hand-off from the fault on, in seconds, in `benchmarks/uneven_campaign
 | None | | 0.95, 0.92, and 5.2 in a run that fell behind from its third burst | Never | |
 
 The cause of the 8 s runs with a slow link is not known: the node was degraded within a second in each. In the 8.2 s run with small packets, the self-test degraded the node but did not quarantine it, so its member kept its delivered versions until the periodic probes did.
+
+## Recovery is a comparison too
+
+A node became degraded by comparison with other nodes, and recovered only against a fixed level: 15% of stalls, or twice its link's former rate. If all hosts had become
+busier, or all links slower, it stayed degraded although no other node was better. The link's retest did have a comparison, but that could never pass on a slow link: it abandoned its first stream, whose
+uncounted rest filled the link for the whole measurement, which then read 0 bytes per second.
+
+Both retests now also pass against the other nodes at the same time. The link's is the comparison that degraded it, with a threshold of three quarters instead of a quarter. With each source sending two other
+streams, a link at a tenth of the rate still fails it. `ANodeRecoversOnceAllStallAlike` and `ALinkRecoversOnceTheOthersAreNoFaster` failed before.

@@ -17,6 +17,7 @@ constexpr uint8_t kRecentTickMask = 0b1111;
 constexpr int kMinStalledTickCount = 2;
 constexpr int kMinLateRoundTripCount = 3;
 constexpr uint32_t kMinStallCount = 2;
+constexpr int kMaxRecoveredStallRatio = 2;  // Between a node and most of its neighbors.
 // Self-tests add to the load of hosts that are all busy.
 constexpr int kBusyRetestFactor = 4;
 
@@ -143,7 +144,7 @@ Task<> ConditionMonitor::RunSelfTest() {
   }
   const Future<std::optional<uint8_t>> neighbors(loop_);
   TaskGroup measurement;
-  measurement.Spawn(ResolveFuture(MeasureNeighbors(), neighbors));
+  measurement.Spawn(ResolveFuture(MeasureNeighbors(/*silent_percent=*/100), neighbors));
   stalls = co_await MeasureStalls();
   if (!IsStalling(stalls)) co_return;
   const std::optional<uint8_t> neighbor_percent = co_await AwaitValue(neighbors);
@@ -166,12 +167,19 @@ Task<> ConditionMonitor::RunSelfTest() {
 Task<> ConditionMonitor::AwaitRecovery() {
   for (uint32_t pass_count = 0; pass_count < tunables_.recovery_test_count;) {
     co_await Sleep(loop_, tunables_.retest_interval);
+    const Future<std::optional<uint8_t>> neighbors(loop_);
+    TaskGroup measurement;
+    measurement.Spawn(ResolveFuture(MeasureNeighbors(/*silent_percent=*/0), neighbors));
     const Stalls stalls = co_await MeasureStalls();
-    pass_count = stalls.percent < tunables_.recovered_stall_percent ? pass_count + 1 : 0;
+    // Every host may have become busier since the degradation.
+    const std::optional<uint8_t> neighbor_percent = co_await AwaitValue(neighbors);
+    const bool has_passed = stalls.percent < tunables_.recovered_stall_percent ||
+                            stalls.percent < kMaxRecoveredStallRatio * neighbor_percent.value_or(0);
+    pass_count = has_passed ? pass_count + 1 : 0;
   }
 }
 
-Task<std::optional<uint8_t>> ConditionMonitor::MeasureNeighbors() {
+Task<std::optional<uint8_t>> ConditionMonitor::MeasureNeighbors(uint8_t silent_percent) {
   const MeasureStallsRequest request;
   const TimePoint deadline = loop_.MakeDeadline(3 * tunables_.measurement_time);
   std::vector<Task<Result<uint8_t>>> calls;
@@ -181,7 +189,8 @@ Task<std::optional<uint8_t>> ConditionMonitor::MeasureNeighbors() {
   const std::vector<Result<uint8_t>> replies = co_await RunAll(loop_, std::move(calls));
   std::vector<uint8_t> percentages;
   percentages.reserve(replies.size());
-  for (const Result<uint8_t>& reply : replies) percentages.push_back(reply.ok() ? *reply : 100);
+  for (const Result<uint8_t>& reply : replies)
+    percentages.push_back(reply.ok() ? *reply : silent_percent);
   if (percentages.empty()) co_return std::nullopt;
   std::ranges::sort(percentages);
   co_return percentages[percentages.size() / 2];

@@ -47,8 +47,9 @@ class ConditionMonitor {
   Task<> AwaitRecovery();
   bool IsStalling(const Stalls& stalls) const;
   bool MayDegrade() const;
-  // Returns the share that most of the answering neighbors do not exceed.
-  Task<std::optional<uint8_t>> MeasureNeighbors();
+  // Returns the share that most neighbors do not exceed. One that does not answer counts as
+  // `silent_percent`.
+  Task<std::optional<uint8_t>> MeasureNeighbors(uint8_t silent_percent);
   Task<Stalls> MeasureStalls();
   Task<Result<uint8_t>> HandleMeasureStalls(MeasureStallsRequest request);
 

@@ -17,6 +17,9 @@ constexpr size_t kHelperSampleSize = 16;
 constexpr int kIdlePollFactor = 10;
 // A rate that no link reaches any longer must not circulate for ever.
 constexpr double kRelayedReferenceShare = 0.9;
+// Of the rate that the helpers get at the same time. Busy sources lower that rate towards a slow
+// link's, so this exceeds `healthy_rate_share`.
+constexpr double kEqualRateShare = 0.75;
 constexpr Duration kLinkSampleInterval = std::chrono::milliseconds(4);
 // In measurement times. A helper's reply waits in the queue of a slow link, or is lost.
 constexpr int kControlTimeoutFactor = 25;
@@ -206,7 +209,7 @@ Task<> LinkMonitor::RunSelfTest(bool tests_rate) {
   rpc_.Send(view_.local_node(), notice);
   if (!streams.empty()) co_await CheckPacketSize(streams, start_bytes);
   streams.clear();
-  co_await AwaitRecovery(*evidence);
+  co_await AwaitRecovery(evidence->helper_bytes_per_second);
   Log(LogLevel::kInfo, "this node's link is no longer degraded");
   rpc_.Send(view_.local_node(), LinkConditionNotice());
 }
@@ -214,9 +217,7 @@ Task<> LinkMonitor::RunSelfTest(bool tests_rate) {
 // Most tests end in the first stage, in which no helper's stream competes for the sources.
 Task<std::optional<LinkMonitor::Measurement>> LinkMonitor::TestRate(
     std::list<ProbeStream>& streams) {
-  std::vector<NodeId> helpers = helpers_;
-  std::ranges::rotate(
-      helpers, helpers.begin() + static_cast<ptrdiff_t>(loop_.GenerateRandom() % helpers.size()));
+  const std::vector<NodeId> helpers = RotateHelpers();
   const double reference_rate = GetReferenceRate();
   const double share = tunables_.degraded_rate_share;
   TakeToken();
@@ -226,10 +227,7 @@ Task<std::optional<LinkMonitor::Measurement>> LinkMonitor::TestRate(
   if (result.has_reached_rate) co_return std::nullopt;
 
   TakeToken();
-  auto measurement =
-      MeasureLink(streams, {helpers.begin() + 1, helpers.end()}, ListControlPaths(helpers),
-                  tunables_.measurement_time, reference_rate, share);
-  result = co_await measurement;
+  result = co_await CompareWithHelpers(streams, helpers, reference_rate, share);
   if (result.IsBelowShare(share)) co_return result;
   if (result.helper_bytes_per_second > 0) {
     max_reference_rate_ = 2 * std::max(result.bytes_per_second, result.helper_bytes_per_second);
@@ -292,9 +290,7 @@ Task<> LinkMonitor::CheckPacketSize(const std::list<ProbeStream>& streams, uint6
   if (has_only_small_replies()) on_packet_size_fault_();
 }
 
-// It requests one stream, because several together can fill a lossy link.
-Task<> LinkMonitor::AwaitRecovery(Measurement evidence) {
-  size_t source_index = 0;
+Task<> LinkMonitor::AwaitRecovery(double former_helper_rate) {
   for (uint32_t pass_count = 0; pass_count < tunables_.recovery_test_count;) {
     activity_end_time_ = loop_.MakeDeadline(tunables_.evidence_lifetime);
     co_await Sleep(loop_, tunables_.retest_interval);
@@ -306,33 +302,37 @@ Task<> LinkMonitor::AwaitRecovery(Measurement evidence) {
       pass_count = 0;
       continue;
     }
-    const NodeId source = helpers_[source_index % helpers_.size()];
-    const double rate = evidence.helper_bytes_per_second;
-    const double share = tunables_.healthy_rate_share;
+    // One stream comes first, because several together can fill a lossy link.
+    const std::vector<NodeId> helpers = RotateHelpers();
     std::list<ProbeStream> streams;
-    auto lone_stream = MeasureLink(streams, {source}, {}, tunables_.measurement_time, rate, share);
+    auto lone_stream = MeasureLink(streams, {helpers.front()}, {}, tunables_.measurement_time,
+                                   former_helper_rate, tunables_.healthy_rate_share);
     Measurement result = co_await lone_stream;
-    if (!result.has_reached_rate) {
-      // The source may be too busy to give any stream that rate.
-      ControlPaths controls;
-      for (const NodeId helper : helpers_) {
-        if (helper != source) controls.emplace_back(helper, source);
-      }
-      streams.clear();
-      auto comparison = MeasureLink(streams, {source}, std::move(controls),
-                                    tunables_.measurement_time, rate, share);
-      result = co_await comparison;
-    }
-    const bool has_improved = result.helper_bytes_per_second > 0 &&
-                              result.bytes_per_second > 2 * evidence.bytes_per_second &&
-                              !result.IsBelowShare(share);
-    if (result.has_reached_rate || has_improved) {
+    // Every link may have become slower or busier since the degradation. The first stream
+    // continues, because its rest would occupy the link without being counted.
+    if (!result.has_reached_rate)
+      result = co_await CompareWithHelpers(streams, helpers, former_helper_rate, kEqualRateShare);
+    if (result.IsBelowShare(kEqualRateShare)) {
+      pass_count = 0;
+    } else if (result.has_reached_rate || result.helper_bytes_per_second > 0) {
       ++pass_count;
-      continue;
     }
-    if (result.helper_bytes_per_second > 0) pass_count = 0;
-    ++source_index;  // The path from that source may be slow.
   }
+}
+
+std::vector<NodeId> LinkMonitor::RotateHelpers() const {
+  std::vector<NodeId> helpers = helpers_;
+  std::ranges::rotate(
+      helpers, helpers.begin() + static_cast<ptrdiff_t>(loop_.GenerateRandom() % helpers.size()));
+  return helpers;
+}
+
+Task<LinkMonitor::Measurement> LinkMonitor::CompareWithHelpers(std::list<ProbeStream>& streams,
+                                                               const std::vector<NodeId>& helpers,
+                                                               double reference_rate,
+                                                               double rate_share) {
+  return MeasureLink(streams, {helpers.begin() + 1, helpers.end()}, ListControlPaths(helpers),
+                     tunables_.measurement_time, reference_rate, rate_share);
 }
 
 Task<LinkMonitor::Measurement> LinkMonitor::MeasureLink(std::list<ProbeStream>& streams,

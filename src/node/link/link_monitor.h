@@ -92,7 +92,13 @@ class LinkMonitor {
   Task<bool> DetectPacketLoss();
   Task<bool> HasLatePing(NodeId helper);
   Task<> CheckPacketSize(const std::list<ProbeStream>& streams, uint64_t start_bytes);
-  Task<> AwaitRecovery(Measurement evidence);
+  Task<> AwaitRecovery(double former_helper_rate);
+  // Returns the helpers, beginning with a random one.
+  std::vector<NodeId> RotateHelpers() const;
+  // MeasureLink from all `helpers` but the first, each of which also sends to the previous one.
+  Task<Measurement> CompareWithHelpers(std::list<ProbeStream>& streams,
+                                       const std::vector<NodeId>& helpers, double reference_rate,
+                                       double rate_share);
 
   // Adds a stream from each source to `streams`. Returns as soon as the link has carried
   // `rate_share` of `reference_rate`. Otherwise it runs for `duration`, and until a helper has

@@ -169,6 +169,35 @@ TEST(LinkMonitorTest, ASlowLinkIsDegradedUntilItRecovers) {
   });
 }
 
+TEST(LinkMonitorTest, ALinkRecoversOnceTheOthersAreNoFaster) {
+  ForEachSeed(6, [](uint64_t seed) {
+    MonitoredSpace test(seed);
+    test.network().SetLinkRate(test.consumer, kHealthyLinkRate / 6);
+    ASSERT_TRUE(test.RunUntilState(test.consumer, true, 2s));
+    test.StopTransfers();
+    for (const NodeId node : test.ListNodes())
+      test.network().SetLinkRate(node, kHealthyLinkRate / 6);
+    EXPECT_TRUE(test.RunUntilState(test.consumer, false, 20s));
+  });
+}
+
+TEST(LinkMonitorTest, OnlyALinkThatHasRecoveredPassesWhileTheOthersAreBusy) {
+  ForEachSeed(6, [](uint64_t seed) {
+    MonitoredSpace test(seed);
+    test.network().SetLinkRate(test.consumer, kHealthyLinkRate / 10);
+    ASSERT_TRUE(test.RunUntilState(test.consumer, true, 1s));
+    test.StopTransfers();
+    const std::vector<NodeId> others = test.ListNodes({test.consumer});
+    for (size_t index = 0; index < 2 * others.size(); ++index) {
+      test.StartTransfers(others[index % others.size()],
+                          others[(index + 1 + index / others.size()) % others.size()]);
+    }
+    EXPECT_FALSE(test.RunUntilState(test.consumer, false, 20s));
+    test.network().SetLinkRate(test.consumer, kHealthyLinkRate);
+    EXPECT_TRUE(test.RunUntilState(test.consumer, false, 20s));
+  });
+}
+
 TEST(LinkMonitorTest, ALinkThatWasAlwaysSlowIsDegraded) {
   ForEachSeed(6, [](uint64_t seed) {
     MonitoredSpace test(seed);

@@ -97,6 +97,21 @@ TEST(NodeConditionTest, NoNodeIsDegradedIfAllStallAlike) {
   EXPECT_FALSE(test.RunUntilAll({MakeNodeId("n0")}, HasCondition, 60s));
 }
 
+TEST(NodeConditionTest, ANodeRecoversOnceAllStallAlike) {
+  TestSpace test(1, 8, 4);
+  const NodeId slow_node = MakeNodeId("n1");
+  const auto is_degraded = [&](const ClusterView& view) { return view.IsDegraded(slow_node); };
+  TaskGroup throttles;
+  throttles.Spawn(ThrottleNode(test, slow_node, 90ms, 101ms));
+  ASSERT_TRUE(test.RunUntilAll(test.ListNodes(), is_degraded, 5s));
+  throttles.CancelAll();
+  for (const NodeId node : test.ListNodes()) {
+    throttles.Spawn(ThrottleNode(test, node, 20ms, 51ms));
+    test.loop().RunFor(3ms);
+  }
+  EXPECT_TRUE(test.RunUntilAll(test.ListNodes(), std::not_fn(is_degraded), 20s));
+}
+
 TEST(NodeConditionTest, SinglePausesChangeNoCondition) {
   TestSpace test(1, 8, 4);
   const NodeId leader = test.GetView(MakeNodeId("n0")).FindLeader(kFirstShard).value();
