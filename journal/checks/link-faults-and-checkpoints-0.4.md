@@ -10,7 +10,7 @@ the script behind the rows marked * were temporary.
 | --- | --- | --- |
 | A restore's worker that resumed after `up` had returned put versions into a deleted stream, and undid a rollback, so that `keep_last` retired the resume step. | Reading the code | [Fixed](../bugs/late-restore-worker.md), with one limit |
 | `get_step` raised `NotFoundError` during a `begin_run` that followed `retire_after_step`. | One history | [Fixed](../bugs/newest-step-during-begin-run.md) |
-| After a shard's leader fails, a member whose own node is healthy can exceed `max_in_flight`. The likely cause is that its node forgets a held event once the new leader has given the name to another member. | Two histories | Open. `test_max_in_flight_after_a_leader_change.py` is an expected failure. It failed in 4 of 7 runs, and needs a short pause of the member's node, which the histories did not. |
+| After a shard's leader fails, a member whose own node is healthy can exceed `max_in_flight`. The likely cause is that its node forgets a held event once the new leader has given the name to another member. | Two histories | [Fixed](../bugs/in-flight-events-of-moved-names.md) |
 
 ## Groups and steps
 

@@ -83,7 +83,14 @@ Status EventStream::Subscribe(CallContext& call) {
 
     CallContext subscribe_call = ExtendForRecovery(call);
     request_.timeout = subscribe_call.GetRemainingTime();
-    const auto reply = SendSubscription(connection_, request_, positions_, subscribe_call);
+    // A nack, or a return of buffered events, has lowered the position.
+    std::erase_if(in_flight_events_, [this](const InFlightEvent& event) {
+      return event.version > positions_.GetPosition(event.name);
+    });
+    session::SubscribeRequest request = request_;
+    request.in_flight_events = in_flight_events_;
+    const auto reply =
+        SendSubscription(connection_, std::move(request), positions_, subscribe_call);
     ++request_.attempt;
     if (IsConnectionFailure(reply.status(), *connection_)) continue;
     if (reply.code() == ErrorCode::kOutcomeUnknown) {
@@ -218,7 +225,19 @@ Event EventStream::TakeRollbackEvent() {
           .pattern = rollback.pattern};
 }
 
+void EventStream::RecordInFlightEvents(session::PollReply& reply) {
+  if (reply.in_flight_events) {
+    in_flight_events_ = std::move(*reply.in_flight_events);
+    return;
+  }
+  for (const session::EventReply& event : reply.events) {
+    in_flight_events_.push_back({event.name, event.version, event.epoch, event.delivery_count,
+                                 event.kind == EventKind::kLost});
+  }
+}
+
 void EventStream::BufferEvents(Received<session::PollReply> reply) {
+  if (request_.max_in_flight > 0) RecordInFlightEvents(reply.message);
   ForgetPositions(reply.message.finished_positions, positions_);
   finished_positions_.merge(reply.message.finished_positions);
   has_received_all_ = reply.message.has_ended;

@@ -66,6 +66,7 @@ class EventStream {
   Result<bool> IsAcknowledgedByGroup(const Event& event, CallContext& call);
   Status ReceiveEvents(CallContext& call);
   Event TakeRollbackEvent();
+  void RecordInFlightEvents(session::PollReply& reply);
   void BufferEvents(Received<session::PollReply> reply);
   Status ReceiveBesideStalledEvents(CallContext& call);
   // Returns the first event that is complete, and that no event of its name precedes.
@@ -84,6 +85,8 @@ class EventStream {
   session::SubscriptionPositions finished_positions_;
   std::shared_ptr<Connection> connection_;      // Where the latest SubscribeRequest was sent.
   std::optional<ArrivalChecksummer> arrivals_;  // For views on that connection.
+  // With `max_in_flight`: the received events that may still count, in order.
+  std::vector<InFlightEvent> in_flight_events_;
   bool is_subscribed_ = false;
   // These two count from the latest SubscribeRequest.
   uint64_t received_event_count_ = 0;

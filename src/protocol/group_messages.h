@@ -4,12 +4,14 @@
 // The assigner only advises. Each name's shard remains the authority for its deliveries.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "protocol/in_flight_event.h"
 #include "protocol/parking_messages.h"
 #include "protocol/subscription_messages.h"
 
@@ -129,6 +131,21 @@ struct RemoveMemberNotice {
   uint32_t attempt = 0;
 };
 
+// The member's node has closed it for a lack of heartbeats. It repeats this while they are absent.
+struct SilentMemberNotice {
+  static constexpr MessageType kType{Plane::kConsensus, "SilentMember"};
+  static constexpr Duration kInterval = std::chrono::milliseconds(250);
+
+  GroupId shard{};
+  std::string group;
+  SubscriptionId member{};
+  NodeId node{};
+  std::string host;
+  uint32_t process_id = 0;
+  uint64_t held_count = 0;
+  Duration silent_time{};
+};
+
 // A shard asks which member should receive a put that has begun. It is idempotent for `object`.
 struct PlanVersionRequest {
   static constexpr MessageType kType{Plane::kConsensus, "PlanVersion"};
@@ -153,6 +170,17 @@ struct IsAcknowledgedRequest {
   std::string group;
   Version version = 0;
   Epoch call_epoch{};
+};
+
+// Returns those of `events` that the group has acknowledged, or that it no longer can.
+struct FindFinishedEventsRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "FindFinishedEvents"};
+  static constexpr size_t kMaxEventCount = 1024;
+  using Reply = std::vector<InFlightEvent>;
+
+  GroupId shard{};
+  std::string group;
+  std::vector<InFlightEvent> events;
 };
 
 struct MemberSummary {

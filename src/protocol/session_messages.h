@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/contact.h"
+#include "protocol/in_flight_event.h"
 #include "protocol/message.h"
 #include "protocol/records.h"
 #include "protocol/regeneration_options.h"
@@ -353,6 +354,7 @@ struct SubscribeRequest {
   Duration ack_timeout{};
   std::string host;
   uint32_t process_id = 0;
+  std::vector<InFlightEvent> in_flight_events;  // To resume. Some may have been acknowledged.
 };
 
 // The next page of a resumed subscription's positions. Events flow after the last page.
@@ -393,6 +395,8 @@ struct PollReply {
   // deletions.
   Epoch start_epoch{};
   std::vector<std::string> deleted_streams;
+  // If set, no event up to this reply's last counts towards `max_in_flight`, except for these.
+  std::optional<std::vector<InFlightEvent>> in_flight_events;
 };
 
 // A subscription has at most one outstanding poll.

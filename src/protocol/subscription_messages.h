@@ -208,7 +208,6 @@ struct EventBatch {
   std::map<std::string, bool> withheld_names;
   // Unacknowledged events, without records, that the client received before it resumed.
   std::vector<ShardEvent> held_events;
-  bool is_restoring = false;  // Further `held_events` may follow.
   bool has_new_plan = false;  // A put has begun for this member. The assigner awaits its progress.
 };
 

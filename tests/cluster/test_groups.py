@@ -233,7 +233,9 @@ def test_recreated_stream_has_no_parked_version(cluster, client):
         assert describe_event(subscription.poll(60)) == ("task/0", 1, 1)
 
 
-def test_lease_ends_for_a_frozen_process_and_not_for_one_that_holds_the_gil(client, start_member):
+def test_lease_ends_for_a_frozen_process_and_not_for_one_that_holds_the_gil(
+    cluster, client, start_member
+):
     member = start_member()
     client.put("task/0", b"hold the GIL")
     assert read_task(member) == ["task/0", 1]
@@ -241,6 +243,14 @@ def test_lease_ends_for_a_frozen_process_and_not_for_one_that_holds_the_gil(clie
         assert subscription.poll(3) is None
         member.send_signal(signal.SIGSTOP)
         assert describe_event(subscription.poll(60)) == ("task/0", 1, 2)
+
+    def list_frozen_members():
+        return [text for text in list_problems(cluster, "heartbeat") if f" {member.pid} " in text]
+
+    [problem] = cluster.wait_until(list_frozen_members)
+    assert "closed with 1 unacknowledged events" in problem
+    member.send_signal(signal.SIGCONT)
+    cluster.wait_until(lambda: not list_frozen_members())
 
 
 @pytest.mark.parametrize("shared_memory", [True, False])

@@ -56,13 +56,6 @@ void Subscriber::AddPage(const RegisterSubscriberRequest& page, TimePoint now) {
   for (const auto& [name, position] : page.skipped_positions) {
     GetCursor(name)->second.skipped_position = position;
   }
-  if (!spec_.group.empty()) {
-    for (const auto& [name, position] : page.positions) {
-      last_summary_.is_restoring = true;
-      if (!page.claims.contains(name) && HoldsUnclaimedVersion(name))
-        unrestored_names_.push_back(name);
-    }
-  }
   // The previous leader may have applied acknowledgements that it did not report.
   for (const std::string& name : page.held_names) {
     const std::optional<VersionEvent> event = source_.FindNextEvent(name, spec_.group, 0);
@@ -424,28 +417,7 @@ bool Subscriber::CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost,
   return state.position >= source_.GetLatestVersion(name);
 }
 
-void Subscriber::RestoreHeldEvents(bool may_be_granted, EventBatch& batch) {
-  uint64_t batch_cost = 0;
-  for (size_t count = 0;
-       count < kMaxNamesPerBatch && !unrestored_names_.empty() && batch_cost < kMaxBatchCost;
-       ++count) {
-    const auto cursor = cursors_.find(unrestored_names_.front());
-    if (cursor != cursors_.end() && !cursor->second.is_claimed &&
-        HoldsUnclaimedVersion(cursor->first)) {
-      ApplyRevocation(cursor);
-      if (cursor->second.is_granted) {
-        CollectHeldEvents(cursor, batch_cost, batch);
-      } else if (may_be_granted) {
-        break;
-      }
-    }
-    unrestored_names_.pop_front();
-  }
-  batch.is_restoring = !unrestored_names_.empty();
-  has_more_held_events_ = batch.is_restoring && !may_be_granted;
-}
-
-// The node needs these for the member's `max_in_flight` and `ack_timeout`.
+// The node needs these for the member's `ack_timeout`, and to measure its speed.
 void Subscriber::CollectHeldEvents(CursorMap::iterator cursor, uint64_t& batch_cost,
                                    EventBatch& batch) {
   constexpr int kMaxHeldEventCount = 16;
@@ -463,6 +435,7 @@ void Subscriber::CollectHeldEvents(CursorMap::iterator cursor, uint64_t& batch_c
          .version = event->version,
          .last_version = position,
          .rate = state.grant.rate,
+         .epoch = source_.GetAppliedMap().epoch,
          .delivery_count = failures_.GetDeliveryCount(spec_.group, name, event->version) + 1});
     batch_cost += batch.held_events.back().GetCost();
   }
@@ -489,7 +462,6 @@ bool Subscriber::HasUpdate(const EventBatch& batch) const {
          batch.holds_unacknowledged != last_summary_.holds_unacknowledged ||
          !batch.acknowledgements.empty() || !batch.withheld_names.empty() ||
          !batch.held_events.empty() || batch.has_new_plan ||
-         batch.is_restoring != last_summary_.is_restoring || has_more_held_events_ ||
          batch.change_count != last_summary_.change_count ||
          IsSignificantChange(last_summary_.shard_load, batch.shard_load, batch.shard_load);
 }
@@ -501,8 +473,7 @@ void Subscriber::RetainBatch(EventBatch batch) {
                    .progress = batch.progress,
                    .holds_unacknowledged = batch.holds_unacknowledged,
                    .refusal = batch.refusal,
-                   .change_count = batch.change_count,
-                   .is_restoring = batch.is_restoring};
+                   .change_count = batch.change_count};
   unconfirmed_batch_ = std::move(batch);
 }
 

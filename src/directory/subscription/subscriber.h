@@ -108,9 +108,6 @@ class Subscriber {
   const std::optional<EventBatch>& unconfirmed_batch() const { return unconfirmed_batch_; }
   // Collects the events and releases that the last request has credit for.
   EventBatch CollectBatch();
-  // Adds the held events of the registration's granted names, whatever the credit. The others
-  // remain to be restored if `may_be_granted`.
-  void RestoreHeldEvents(bool may_be_granted, EventBatch& batch);
   void RetainBatch(EventBatch batch);
   // True if some name may have events that have not been collected.
   bool HasReadyNames() const {
@@ -193,11 +190,9 @@ class Subscriber {
   std::vector<CursorMap::iterator> deferred_names_;  // Ready again with the next request.
   bool awaits_rollback_ = false;                     // A pending rollback has deferred a name.
   std::map<std::string, Version> pending_releases_;
-  std::deque<std::string> unrestored_names_;  // The client may hold their versions.
   std::deque<AckNotice> pending_acks_;
   std::map<std::string, bool> pending_withholdings_;
   std::vector<VersionRecord> pending_announcements_;
-  bool has_more_held_events_ = false;  // RestoreHeldEvents has stopped at its work limit.
   bool has_new_plan_ = false;
   uint64_t change_count_ = 0;
 

@@ -435,7 +435,6 @@ std::optional<EventBatch> SubscriberTable::BuildBatch(Subscriber& subscriber, bo
                             return IsClosed(pattern);
                           });
   if (const GroupDispatcher* group = FindGroup(subscriber)) {
-    subscriber.RestoreHeldEvents(/*may_be_granted=*/group->IsAssigningNames(), batch);
     batch.shard_load = group->GetShardLoad(subscriber);
     batch.name_count = group->GetNameCount(subscriber);
     if (is_drained) {

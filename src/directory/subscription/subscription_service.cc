@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "cluster/leader_client.h"
 #include "directory/subscription/group_assigner.h"
+#include "directory/subscription/silent_members.h"
 #include "directory/subscription/subscriber_table.h"
 #include "protocol/consumer_change_messages.h"
 #include "protocol/names.h"
@@ -62,8 +63,12 @@ class ServedShard final : public SubscriberTable {
     for (auto& [group, assigner] : assigners_) {
       std::ranges::move(assigner.ListProblems(), std::back_inserter(problems));
     }
+    std::ranges::move(silent_members_.ListProblems(view_.map(), loop_.GetTime()),
+                      std::back_inserter(problems));
     return problems;
   }
+
+  SilentMembers& silent_members() { return silent_members_; }
 
   GroupAssigner* FindAssigner(const std::string& group) {
     const auto entry = assigners_.find(group);
@@ -93,6 +98,7 @@ class ServedShard final : public SubscriberTable {
   bool is_open_ = true;
   Notifier state_changed_;
   std::map<std::string, GroupAssigner> assigners_;
+  SilentMembers silent_members_;
   TaskGroup sweeper_;
 };
 
@@ -114,7 +120,9 @@ class SubscriptionServiceImpl final : public SubscriptionService {
     handlers_.Register(this, &SubscriptionServiceImpl::FetchEvents);
     handlers_.Register(this, &SubscriptionServiceImpl::FindConsumers);
     handlers_.Register(this, &SubscriptionServiceImpl::IsAcknowledged);
+    handlers_.Register(this, &SubscriptionServiceImpl::FindFinishedEvents);
     handlers_.Register(this, &SubscriptionServiceImpl::ReportMember);
+    handlers_.Register(this, &SubscriptionServiceImpl::RecordSilentMember);
     handlers_.Register(this, &SubscriptionServiceImpl::RemoveMember);
     handlers_.Register(this, &SubscriptionServiceImpl::PlanVersion);
     handlers_.Register(this, &SubscriptionServiceImpl::DescribeGroup);
@@ -267,6 +275,19 @@ class SubscriptionServiceImpl final : public SubscriptionService {
     co_return !event || event->version > request.version;
   }
 
+  Task<Result<std::vector<InFlightEvent>>> FindFinishedEvents(FindFinishedEventsRequest request) {
+    const Result<ServedShard*> shard = co_await FindShardAfterReadBarrier(request.shard, Epoch{});
+    ROSTRUM_CO_RETURN_IF_ERROR(shard);
+    const EventSource& source = (*shard)->source();
+    std::erase_if(request.events, [&](const InFlightEvent& event) {
+      if (source.GetAppliedMap().MayBeDeletedAfter(event.name, event.epoch)) return false;
+      const auto next = source.FindNextEvent(event.name, request.group, event.version - 1);
+      // A version that the group has skipped as lost can return.
+      return next && next->version == event.version && !(event.is_lost && next->is_returned);
+    });
+    co_return std::move(request.events);
+  }
+
   // Beyond the log's limit, or without a leader, the version stays parked only for this term.
   Task<> LogParking(ParkVersionRequest request) {
     const TimePoint deadline = loop_.MakeDeadline(view_.settings().failure_timeout);
@@ -284,6 +305,11 @@ class SubscriptionServiceImpl final : public SubscriptionService {
     const Result<ServedShard*> shard = FindShard(notice.shard);
     GroupAssigner* assigner = shard.ok() ? (*shard)->FindAssigner(notice.group) : nullptr;
     if (assigner != nullptr) assigner->RemoveMember(notice.member, notice.attempt);
+  }
+
+  void RecordSilentMember(SilentMemberNotice notice) {
+    const Result<ServedShard*> shard = FindShard(notice.shard);
+    if (shard.ok()) (*shard)->silent_members().RecordNotice(std::move(notice), loop_.GetTime());
   }
 
   Result<PlanVersionRequest::Reply> PlanVersion(const PlanVersionRequest& request) {

@@ -69,6 +69,8 @@ Result<EmptyReply> ClientSession::AnswerPing(const session::PingRequest& /*reque
 
 void ClientSession::RecordHeartbeat(const session::HeartbeatNotice& /*notice*/) {
   silent_check_count_ = 0;
+  heartbeat_time_ = context_.loop.GetTime();
+  silence_reporter_.CancelAll();
   if (heartbeat_watch_.GetTaskCount() == 0) heartbeat_watch_.Spawn(WatchHeartbeats());
 }
 
@@ -80,7 +82,20 @@ Task<> ClientSession::WatchHeartbeats() {
     const int divisor = context_.view.snapshot().is_overloaded ? 1 : 4;
     co_await Sleep(context_.loop, context_.view.settings().GetSuspicionTimeout() / divisor);
   }
-  if (operations_) operations_->subscriptions.CloseSubscriptions();
+  if (!operations_) co_return;
+  silence_reporter_.Spawn(ReportSilentMembers(operations_->subscriptions.CloseSubscriptions()));
+}
+
+Task<> ClientSession::ReportSilentMembers(std::vector<SilentMemberNotice> notices) {
+  // A short pause, as on an overloaded host, needs no operator.
+  constexpr Duration kMinReportedTime = std::chrono::seconds(2);
+  while (!notices.empty() && operations_) {
+    co_await Sleep(context_.loop, SilentMemberNotice::kInterval);
+    for (SilentMemberNotice& notice : notices) {
+      notice.silent_time = context_.loop.GetTime() - heartbeat_time_;
+      if (notice.silent_time >= kMinReportedTime) context_.leaders.SendNotice(notice.shard, notice);
+    }
+  }
 }
 
 void ClientSession::EndOperations(const session::CloseNotice& /*notice*/) { operations_.reset(); }

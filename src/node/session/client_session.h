@@ -58,6 +58,7 @@ class ClientSession {
   Result<EmptyReply> AnswerPing(const session::PingRequest& request);
   void RecordHeartbeat(const session::HeartbeatNotice& notice);
   Task<> WatchHeartbeats();
+  Task<> ReportSilentMembers(std::vector<SilentMemberNotice> notices);
   void EndOperations(const session::CloseNotice& notice);
   void ReleasePins(const session::ReleasePinsNotice& notice);
   void ForwardReadLease(const session::ForwardReadLeaseNotice& message);
@@ -70,7 +71,9 @@ class ClientSession {
   std::optional<Operations> operations_;
   std::unique_ptr<RpcHandlers> admin_handlers_;
   uint32_t silent_check_count_ = 0;
+  TimePoint heartbeat_time_;
   TaskGroup heartbeat_watch_;
+  TaskGroup silence_reporter_;
   RpcHandlers handlers_;
 };
 

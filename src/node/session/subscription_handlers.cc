@@ -99,7 +99,8 @@ Task<Result<session::PollReply>> SubscriptionHandlers::Poll(session::PollRequest
                            .rollbacks = std::move(result->rollbacks),
                            .finished_positions = std::move(result->finished_positions),
                            .start_epoch = result->start_epoch,
-                           .deleted_streams = std::move(result->deleted_streams)};
+                           .deleted_streams = std::move(result->deleted_streams),
+                           .in_flight_events = std::move(result->in_flight_events)};
   for (auto& [event, object, is_acknowledged] : result->events) {
     reply.events.push_back({event.kind, std::move(event.name), event.version, event.last_version});
     reply.events.back().step = event.step;
@@ -132,8 +133,15 @@ Task<Result<bool>> SubscriptionHandlers::IsAcknowledged(session::IsAcknowledgedR
                                     context_.loop.MakeDeadline(request.timeout));
 }
 
-void SubscriptionHandlers::CloseSubscriptions() {
-  while (!feeds_.empty()) Unsubscribe({feeds_.begin()->first});
+std::vector<SilentMemberNotice> SubscriptionHandlers::CloseSubscriptions() {
+  std::vector<SilentMemberNotice> notices;
+  while (!feeds_.empty()) {
+    if (auto notice = feeds_.begin()->second->MakeSilenceNotice()) {
+      notices.push_back(std::move(*notice));
+    }
+    Unsubscribe({feeds_.begin()->first});
+  }
+  return notices;
 }
 
 void SubscriptionHandlers::Unsubscribe(const session::UnsubscribeNotice& notice) {

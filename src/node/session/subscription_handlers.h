@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "node/session/group_handlers.h"
 #include "node/session/session_context.h"
@@ -19,8 +20,8 @@ class SubscriptionHandlers {
  public:
   explicit SubscriptionHandlers(SessionContext& context);
 
-  // The client subscribes again at its next poll.
-  void CloseSubscriptions();
+  // The client subscribes again at its next poll. Returns a notice for each closed group member.
+  std::vector<SilentMemberNotice> CloseSubscriptions();
 
  private:
   Task<Result<session::SubscribeReply>> Subscribe(session::SubscribeRequest request);

@@ -1,6 +1,7 @@
 #include "node/subscription/delivery_ledger.h"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 
 namespace rostrum {
@@ -27,7 +28,9 @@ void DeliveryLedger::AddDelivery(const ShardEvent& event, uint64_t sequence, boo
   }
   const auto [delivery, is_new] = deliveries_.try_emplace(
       {event.name, event.version},
-      Delivery{event.last_version, loop_.GetTime(), sequence, event.delivery_count, is_restored});
+      Delivery{event.last_version, loop_.GetTime(), sequence, event.delivery_count, is_restored,
+               event.kind == EventKind::kLost, event.epoch});
+  detached_events_.erase(delivery->first);
   if (is_new)
     deliveries_by_sequence_.emplace_hint(deliveries_by_sequence_.end(), sequence, delivery);
 }
@@ -79,6 +82,8 @@ size_t DeliveryLedger::CompleteDeliveries(const std::string& name, VersionRange 
 
 std::vector<FailedDelivery> DeliveryLedger::TakeBackDeliveries(const std::string& name,
                                                                Version version) {
+  detached_events_.erase(detached_events_.lower_bound({name, version}),
+                         detached_events_.upper_bound({name, std::numeric_limits<Version>::max()}));
   std::vector<FailedDelivery> failures;
   for (auto delivery = deliveries_.lower_bound({name, version});
        delivery != deliveries_.end() && delivery->first.first == name;
@@ -96,10 +101,63 @@ std::vector<FailedDelivery> DeliveryLedger::TakeBackDeliveries(const std::string
 void DeliveryLedger::ForgetName(const std::string& name) {
   auto delivery = deliveries_.lower_bound({name, 0});
   while (delivery != deliveries_.end() && delivery->first.first == name) {
+    if (tracks_detached_events_) detached_events_.insert(*delivery);
     delivery = EraseDelivery(delivery);
   }
   withheld_times_.erase(name);
   kept_names_.erase(name);
+}
+
+bool DeliveryLedger::IsInFlight(const std::string& name, Version version,
+                                uint32_t delivery_count) const {
+  for (const DeliveryMap* events : {&deliveries_, &detached_events_}) {
+    const auto entry = events->find({name, version});
+    if (entry != events->end()) return entry->second.delivery_count <= delivery_count;
+  }
+  return false;
+}
+
+void DeliveryLedger::AddDetachedEvent(const InFlightEvent& event) {
+  detached_events_[{event.name, event.version}] = {.time = loop_.GetTime(),
+                                                   .delivery_count = event.delivery_count,
+                                                   .is_lost = event.is_lost,
+                                                   .epoch = event.epoch};
+}
+
+void DeliveryLedger::RemoveDetachedEvent(const InFlightEvent& event) {
+  detached_events_.erase({event.name, event.version});
+}
+
+void DeliveryLedger::ExpireDetachedEvents(Duration min_age) {
+  std::erase_if(detached_events_, [&](const DeliveryMap::value_type& entry) {
+    return loop_.HasPassed(AddTimeout(entry.second.time, min_age));
+  });
+}
+
+InFlightEvent DeliveryLedger::MakeInFlightEvent(const DeliveryMap::value_type& entry) {
+  const auto& [key, delivery] = entry;
+  return {key.first, key.second, delivery.epoch, delivery.delivery_count, delivery.is_lost};
+}
+
+std::vector<InFlightEvent> DeliveryLedger::ListNextDetachedEvents(size_t max_count) {
+  std::vector<InFlightEvent> events;
+  auto entry = detached_events_.lower_bound(next_detached_key_);
+  for (; events.size() < std::min(max_count, detached_events_.size()); ++entry) {
+    if (entry == detached_events_.end()) entry = detached_events_.begin();
+    events.push_back(MakeInFlightEvent(*entry));
+  }
+  next_detached_key_ = entry == detached_events_.end() ? Key() : entry->first;
+  return events;
+}
+
+std::vector<InFlightEvent> DeliveryLedger::ListInFlightEvents() const {
+  std::vector<InFlightEvent> events;
+  for (const DeliveryMap* entries : {&detached_events_, &deliveries_}) {
+    for (const auto& entry : *entries | std::views::take(kMaxListedInFlightCount - events.size())) {
+      events.push_back(MakeInFlightEvent(entry));
+    }
+  }
+  return events;
 }
 
 void DeliveryLedger::UpdateBusyTime(bool has_other_work) {

@@ -19,6 +19,9 @@ namespace rostrum {
 
 // The events that a group member holds, that is, has received and not acknowledged, and what they
 // show about its speed. The shards report the acknowledgements, whoever has made them.
+//
+// They do not for a "detached" event, whose name has gone to another member or has not come back
+// since the client changed its node. Such an event counts only towards `max_in_flight`.
 class DeliveryLedger {
  public:
   struct HeldEvent {
@@ -32,6 +35,8 @@ class DeliveryLedger {
 
   // Otherwise the ledger forgets the oldest events of a member that holds very many.
   void TrackAllDeliveries() { tracks_all_deliveries_ = true; }
+  // Otherwise ForgetName leaves no detached events.
+  void TrackDetachedEvents() { tracks_detached_events_ = true; }
 
   void RecordDelivery(const ShardEvent& event, bool is_first_of_poll);
   // Adds an event that the client received through another registration, unless it is known.
@@ -45,13 +50,21 @@ class DeliveryLedger {
   void UpdateBusyTime(bool has_other_work);
   void DiscardBusyTime() { meter_.DiscardPendingTime(loop_.GetTime()); }
 
+  void AddDetachedEvent(const InFlightEvent& event);
+  void RemoveDetachedEvent(const InFlightEvent& event);
+  // Removes those that were delivered at least `min_age` ago.
+  void ExpireDetachedEvents(Duration min_age);
+  // Returns up to `max_count`. Successive calls continue with others.
+  std::vector<InFlightEvent> ListNextDetachedEvents(size_t max_count);
+  // Returns up to kMaxListedInFlightCount held and detached events.
+  std::vector<InFlightEvent> ListInFlightEvents() const;
+
   size_t held_count() const { return deliveries_.size(); }
+  size_t detached_count() const { return detached_events_.size(); }
+  size_t in_flight_count() const { return held_count() + detached_count(); }
   bool IsHeld(const std::string& name) const { return FindFirstDelivery(name) != nullptr; }
   // False if the member has since received the version again, after `delivery_count`.
-  bool IsHeld(const std::string& name, Version version, uint32_t delivery_count) const {
-    const auto entry = deliveries_.find({name, version});
-    return entry != deliveries_.end() && entry->second.delivery_count <= delivery_count;
-  }
+  bool IsInFlight(const std::string& name, Version version, uint32_t delivery_count) const;
   uint64_t delivery_count() const { return sequence_; }
   std::optional<HeldEvent> FindOldestEvent() const;
   // Returns a name of which the member holds several events, the first for `min_age`.
@@ -85,9 +98,12 @@ class DeliveryLedger {
     uint64_t sequence = 0;
     uint32_t delivery_count = 0;
     bool is_restored = false;
+    bool is_lost = false;
+    Epoch epoch{};
   };
   using DeliveryMap = std::map<Key, Delivery>;
 
+  static InFlightEvent MakeInFlightEvent(const DeliveryMap::value_type& entry);
   const Delivery* FindFirstDelivery(const std::string& name) const;
   void AddDelivery(const ShardEvent& event, uint64_t sequence, bool is_restored);
   DeliveryMap::iterator EraseDelivery(DeliveryMap::iterator delivery);
@@ -99,7 +115,10 @@ class DeliveryLedger {
   EventLoop& loop_;
   const GroupTunables& tunables_;
   bool tracks_all_deliveries_ = false;
+  bool tracks_detached_events_ = false;
   DeliveryMap deliveries_;
+  DeliveryMap detached_events_;
+  Key next_detached_key_;
   std::multimap<uint64_t, DeliveryMap::iterator> deliveries_by_sequence_;
   uint64_t sequence_ = 0;          // Counts the deliveries.
   uint64_t certain_sequence_ = 0;  // The later ones may still be in the client's buffer.

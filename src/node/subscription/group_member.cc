@@ -25,13 +25,14 @@ GroupMember::GroupMember(const ChannelContext& context, ChannelMap& channels,
       channels_(channels),
       tunables_(tunables),
       description_{request.patterns, context.view.local_node(), request.host, request.process_id},
+      ack_timeout_(request.ack_timeout),
       on_eviction_(std::move(on_eviction)),
       max_offer_count_(kMinOfferCount),
       first_advice_(loop_),
       changed_(loop_) {
   tasks_.Spawn(RunReports());
   tasks_.Spawn(WatchAssigner());
-  if (request.ack_timeout > Duration::zero()) tasks_.Spawn(EnforceAckTimeout(request.ack_timeout));
+  if (ack_timeout_ > Duration::zero()) tasks_.Spawn(EnforceAckTimeout());
 }
 
 void GroupMember::LeaveAssigner() {
@@ -39,6 +40,12 @@ void GroupMember::LeaveAssigner() {
   const RemoveMemberNotice notice{GetAssignerShard(), context_.spec.group, context_.spec.id,
                                   context_.spec.attempt};
   context_.leaders.SendNotice(notice.shard, notice);
+}
+
+SilentMemberNotice GroupMember::MakeSilenceNotice() const {
+  return {GetAssignerShard(),          context_.spec.group, context_.spec.id,
+          description_.node,           description_.host,   description_.process_id,
+          context_.ledger.held_count()};
 }
 
 SubscriptionChannel* GroupMember::FindChannel(const std::string& name) {
@@ -64,6 +71,37 @@ TimePoint GroupMember::RecordPoll() {
   return next_overdue_check_time_ = loop_.MakeDeadline(tunables_.min_gain / 2);
 }
 
+TimePoint GroupMember::CheckDetachedEvents() {
+  constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
+  DeliveryLedger& ledger = context_.ledger;
+  if (ledger.detached_count() == 0) return kNoDeadline;
+  if (!loop_.HasPassed(next_detached_check_time_)) return next_detached_check_time_;
+  std::map<GroupId, std::vector<InFlightEvent>> events_by_shard;
+  for (InFlightEvent& event :
+       ledger.ListNextDetachedEvents(FindFinishedEventsRequest::kMaxEventCount)) {
+    events_by_shard[context_.view.map().GetShard(event.name)].push_back(std::move(event));
+  }
+  for (auto& [shard, events] : events_by_shard) {
+    if (!queried_shards_.insert(shard).second) continue;
+    tasks_.Spawn(RemoveFinishedEvents({shard, context_.spec.group, std::move(events)}));
+  }
+  return next_detached_check_time_ = loop_.MakeDeadline(kCheckInterval);
+}
+
+Task<> GroupMember::RemoveFinishedEvents(FindFinishedEventsRequest request) {
+  co_await Sleep(loop_, Duration::zero());  // The poll has yet to wait for the update.
+  const TimePoint deadline = loop_.MakeDeadline(context_.view.settings().GetSuspicionTimeout());
+  auto events = co_await context_.leaders.Call(request.shard, request, deadline);
+  queried_shards_.erase(request.shard);
+  // A lost shard must not keep the member from the other shards' names.
+  if (events.code() == ErrorCode::kLost) events = std::move(request.events);
+  if (events.ok()) {
+    for (const InFlightEvent& event : *events) context_.ledger.RemoveDetachedEvent(event);
+  }
+  if (ack_timeout_ > Duration::zero()) context_.ledger.ExpireDetachedEvents(ack_timeout_);
+  context_.on_update();
+}
+
 void GroupMember::BeginWait() {
   is_waiting_ = true;
   OnStateChanged();
@@ -71,6 +109,7 @@ void GroupMember::BeginWait() {
 
 void GroupMember::EndPoll(bool is_idle) {
   is_waiting_ = false;
+  next_detached_check_time_ = {};  // The next poll may follow an acknowledgement.
   if (poll_time_) poll_time_ = loop_.GetTime();
   // A client that polls with a short timeout is about to poll again.
   idle_end_time_ = is_idle ? loop_.MakeDeadline(tunables_.idle_report_interval / 4) : TimePoint();
@@ -107,10 +146,10 @@ void GroupMember::OnStateChanged() {
   changed_.NotifyAll();
 }
 
-Task<> GroupMember::EnforceAckTimeout(Duration ack_timeout) {
+Task<> GroupMember::EnforceAckTimeout() {
   while (!channels_.empty()) {
     const std::optional<DeliveryLedger::HeldEvent> event = context_.ledger.FindOldestEvent();
-    const TimePoint deadline = event ? AddTimeout(event->delivery_time, ack_timeout) : kNoDeadline;
+    const TimePoint deadline = event ? AddTimeout(event->delivery_time, ack_timeout_) : kNoDeadline;
     if (!loop_.HasPassed(deadline)) {
       co_await changed_.Wait(deadline);
       continue;

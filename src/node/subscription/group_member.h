@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,12 +34,16 @@ class GroupMember {
 
   // Call it whenever a poll looks for events. Returns the time of the next call, if the poll lasts.
   TimePoint RecordPoll();
+  // Call it whenever a poll finds the member at its `max_in_flight`, to have the shards asked about
+  // its detached events. Returns the time of the next call, if the poll lasts.
+  TimePoint CheckDetachedEvents();
   // The poll blocks, although the member could take an event.
   void BeginWait();
   // `is_idle` means that it could have taken one, but returns none.
   void EndPoll(bool is_idle);
   void OnObjectArrived(ObjectId object);
   void OnChannelUpdate();
+  SilentMemberNotice MakeSilenceNotice() const;
 
  private:
   GroupId GetAssignerShard() const { return context_.view.map().GetShard(context_.spec.group); }
@@ -48,7 +53,8 @@ class GroupMember {
   void OnStateChanged();
   Task<> RunReports();
   Task<> WatchAssigner();
-  Task<> EnforceAckTimeout(Duration ack_timeout);
+  Task<> EnforceAckTimeout();
+  Task<> RemoveFinishedEvents(FindFinishedEventsRequest request);
   MemberState MeasureState() const;
   // Returns the time of the next report if nothing changes.
   TimePoint GetNextReportTime() const;
@@ -63,12 +69,15 @@ class GroupMember {
   ChannelMap& channels_;
   const GroupTunables& tunables_;
   MemberDescription description_;
+  const Duration ack_timeout_;
   std::function<void()> on_eviction_;
 
   bool is_waiting_ = false;
   std::optional<TimePoint> poll_time_;
   TimePoint idle_end_time_;
   TimePoint next_overdue_check_time_;
+  TimePoint next_detached_check_time_;
+  std::set<GroupId> queried_shards_;  // They have yet to answer about detached events.
   TimePoint next_lagging_offer_time_;
   std::vector<std::pair<ObjectId, TimePoint>> arrived_objects_;
   std::vector<std::pair<NameMove, TimePoint>> replans_;  // The recent ones, with their expiry.

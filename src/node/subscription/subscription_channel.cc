@@ -39,7 +39,6 @@ SubscriptionChannel::~SubscriptionChannel() {
 
 void SubscriptionChannel::SetInitialPosition(const std::string& name, Version position) {
   if (context_.spec.group.empty()) return received_positions_.SetPosition(name, position);
-  is_restoring_ = true;
   const bool is_skipped = context_.spec.has_started_at_latest;
   names_.emplace_hint(names_.end(), name, NameState{position, position, is_skipped ? position : 0});
 }
@@ -242,7 +241,6 @@ void SubscriptionChannel::ApplyBatch(EventBatch batch) {
     names_.erase(entry);
     finished_positions_[name] = position;
   }
-  is_restoring_ &= batch.is_restoring;
   has_new_plan_ |= batch.has_new_plan;
   summary_ = std::move(batch);
   context_.on_update();

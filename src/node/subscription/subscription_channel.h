@@ -71,8 +71,6 @@ class SubscriptionChannel {
   bool TakeNewPlan() { return std::exchange(has_new_plan_, false); }
 
   bool HasQueuedEvents() const { return used_credit_ > 0; }
-  // True until the shard has reported the events that the client holds from its previous node.
-  bool IsRestoring() const { return is_restoring_ && status_.ok(); }
   bool IsRegistered() const { return token_.has_value(); }
   // The error of the latest attempt to register, unless that is a loss which has ended since.
   Status status() const;
@@ -131,7 +129,6 @@ class SubscriptionChannel {
   bool is_awaiting_end_ = false;
   bool has_ended_ = false;
   bool has_new_plan_ = false;
-  bool is_restoring_ = false;
   bool is_registration_outdated_ = false;
 
   Status status_;

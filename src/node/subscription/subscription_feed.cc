@@ -75,12 +75,15 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
   spec_ = {request.subscription, request.attempt, request.patterns, request.group};
   spec_.complete_steps = request.complete_steps;
   spec_.max_deliveries = request.max_deliveries;
-  max_in_flight_ = request.max_in_flight;
+  max_in_flight_ = request.group.empty() ? 0 : request.max_in_flight;
   // These options count from the moment at which the node passes an event on.
   const bool tracks_each_event =
       request.ack_timeout > Duration::zero() || request.max_deliveries > 0;
   max_batch_limit_ = tracks_each_event ? 1 : kMaxEventsPerPoll;
   if (tracks_each_event || max_in_flight_ > 0) ledger_.TrackAllDeliveries();
+  if (max_in_flight_ > 0) ledger_.TrackDetachedEvents();
+  for (const InFlightEvent& event : request.in_flight_events) ledger_.AddDetachedEvent(event);
+  client_list_size_ = request.in_flight_events.size();
   spec_.has_started_at_latest =
       request.has_started_at_latest || request.start == StartPosition::kLatest;
   const TimePoint deadline = loop_.MakeDeadline(request.timeout);
@@ -285,7 +288,8 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
     const bool can_deliver = GetDeliveryAllowance() > 0;
     TimePoint wake_time = MarkStalledNames();
     if (member_) wake_time = std::min(wake_time, member_->RecordPoll());
-    if (can_deliver) wake_time = std::min(wake_time, queue_.OpenNextObject());
+    wake_time = std::min(
+        wake_time, can_deliver ? queue_.OpenNextObject() : member_.value().CheckDetachedEvents());
     const size_t queued_count = queue_.event_count();
     result.events = TakeEvents();
     UpdateAwaitingEnd(/*is_client_waiting=*/result.events.empty());
@@ -315,7 +319,17 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
   for (auto& [shard, channel] : channels_) {
     result.finished_positions.merge(channel.TakeFinishedPositions());
   }
+  if (max_in_flight_ > 0) result.in_flight_events = RefreshClientList(result.events.size());
   co_return result;
+}
+
+// A list replaces one that is twice as long, so it costs at most one entry for each delivery.
+std::optional<std::vector<InFlightEvent>> SubscriptionFeed::RefreshClientList(size_t added_count) {
+  client_list_size_ += added_count;
+  const size_t list_size = std::min(ledger_.in_flight_count(), kMaxListedInFlightCount);
+  if (client_list_size_ == 0 || client_list_size_ < 2 * list_size) return std::nullopt;
+  client_list_size_ = list_size;
+  return ledger_.ListInFlightEvents();
 }
 
 TimePoint SubscriptionFeed::GetRecoveryDeadline() {
@@ -329,11 +343,7 @@ TimePoint SubscriptionFeed::GetRecoveryDeadline() {
 
 size_t SubscriptionFeed::GetDeliveryAllowance() const {
   if (max_in_flight_ == 0) return kMaxEventsPerPoll;
-  if (std::ranges::any_of(channels_,
-                          [](const auto& entry) { return entry.second.IsRestoring(); })) {
-    return 0;
-  }
-  return max_in_flight_ - std::min(max_in_flight_, ledger_.held_count());
+  return max_in_flight_ - std::min(max_in_flight_, ledger_.in_flight_count());
 }
 
 TimePoint SubscriptionFeed::MarkStalledNames() {
@@ -410,7 +420,7 @@ bool SubscriptionFeed::HoldsUnacknowledged() const {
 session::NackReply SubscriptionFeed::Nack(const session::NackRequest& request) {
   const auto channel = channels_.find(context_.view.map().GetShard(request.name));
   if (channel == channels_.end() ||
-      !ledger_.IsHeld(request.name, request.version, request.delivery_count)) {
+      !ledger_.IsInFlight(request.name, request.version, request.delivery_count)) {
     return {};
   }
   channel->second.ReturnName(request.name, std::nullopt, request.version);
@@ -425,6 +435,11 @@ void SubscriptionFeed::TakeBackEvents(const std::map<std::string, Version>& firs
   }
   batch_limit_ = 1;
   OnChannelUpdate();
+}
+
+std::optional<SilentMemberNotice> SubscriptionFeed::MakeSilenceNotice() const {
+  if (!member_ || has_ended_ || is_closed_) return std::nullopt;
+  return member_->MakeSilenceNotice();
 }
 
 void SubscriptionFeed::Close(std::optional<uint64_t> returned_event_count) {

@@ -23,6 +23,7 @@ class SubscriptionFeed {
     session::SubscriptionPositions finished_positions;
     Epoch start_epoch{};  // See session::PollReply.
     std::vector<std::string> deleted_streams;
+    std::optional<std::vector<InFlightEvent>> in_flight_events;
   };
 
   SubscriptionFeed(Rpc& rpc, ClusterView& view, LeaderClient& leaders, ObjectAccess access,
@@ -42,6 +43,8 @@ class SubscriptionFeed {
   session::NackReply Nack(const session::NackRequest& request);
   // See session::ReturnEventsNotice.
   void TakeBackEvents(const std::map<std::string, Version>& first_versions);
+  // Returns no value unless this is a group member that has not ended.
+  std::optional<SilentMemberNotice> MakeSilenceNotice() const;
   // Leaves the group. Pending and later calls fail with kCancelled. For `returned_event_count`, see
   // session::UnsubscribeNotice.
   void Close(std::optional<uint64_t> returned_event_count = std::nullopt);
@@ -64,6 +67,9 @@ class SubscriptionFeed {
   std::vector<OpenedEvent> TakeEvents();
   // Returns how many further events the member's `max_in_flight` allows.
   size_t GetDeliveryAllowance() const;
+  // The client lists its in-flight events for its next node, and adds each delivery. Returns a
+  // replacement for that list once half of it is outdated.
+  std::optional<std::vector<InFlightEvent>> RefreshClientList(size_t added_count);
   // A shard that was lost has a short time to resume, during which a poll awaits it.
   TimePoint GetRecoveryDeadline();
   Status GetStatus() const;
@@ -86,6 +92,7 @@ class SubscriptionFeed {
   size_t batch_limit_ = 1;
   size_t max_batch_limit_ = 0;
   size_t max_in_flight_ = 0;
+  size_t client_list_size_ = 0;  // Of its in-flight events.
   TimePoint next_stall_check_time_;
   TimePoint last_delivery_time_;
   std::vector<RollbackEvent> undelivered_rollbacks_;

@@ -348,7 +348,10 @@ Task<bool> SubscriptionFixture::ConsumeBatch(TestConsumer& consumer) {
     position = event.last_version;
     events.push_back(
         {event.name, event.version, event.last_version, event.kind, event.delivery_count});
+    if (consumer.request.max_in_flight == 0) continue;
+    consumer.request.in_flight_events.push_back({event.name, event.version, event.epoch, 1});
   }
+  if (result->in_flight_events) consumer.request.in_flight_events = *result->in_flight_events;
   consumer.events.insert(consumer.events.end(), events.begin(), events.end());
   if (!events.empty()) consumer.batch_sizes.push_back(events.size());
   for (const ReceivedEvent& event : events) {

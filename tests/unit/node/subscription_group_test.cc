@@ -389,6 +389,79 @@ TEST_F(PausedNameTest, OwnerKeepsTheNameWhenItRegistersAgain) {
   EXPECT_THAT(GetEventCounts(), ElementsAre(4, 0));
 }
 
+enum class MoveCause { kSuspicion, kLeaderChange, kNodeChange };
+
+// `holder_` is at its max_in_flight with an event whose name has gone to another member.
+class MovedEventTest : public SubscriptionGroupTest, public testing::WithParamInterface<MoveCause> {
+ protected:
+  void MoveHeldEvent() {
+    StartCluster(4, 1);
+    request_defaults_.max_in_flight = 1;
+    holder_ = &Subscribe(1, {"a/*", "b/*"}, "g");
+    holder_->acknowledges = false;
+    CommitVersion("a/0");
+    PollOnce(*holder_);
+    ASSERT_THAT(holder_->events, SizeIs(1));
+    request_defaults_ = {};
+    TestConsumer& successor = Subscribe(2, {"a/*"}, "g");
+    successor.acknowledges = false;
+    StartPolling(successor);
+
+    if (GetParam() == MoveCause::kNodeChange) Unsubscribe(*holder_);
+    if (GetParam() == MoveCause::kSuspicion) SetSuspect(1, true);
+    if (GetParam() == MoveCause::kLeaderChange) {
+      network_.PauseNode(GetNodeId(1));
+      ChangeLeader(0, 3);
+    }
+    loop_.RunFor(1s);
+    ASSERT_THAT(successor.events, SizeIs(1));
+    if (GetParam() == MoveCause::kNodeChange) ResumeOnNode(*holder_, 3);
+    if (GetParam() == MoveCause::kSuspicion) SetSuspect(1, false);
+    if (GetParam() == MoveCause::kLeaderChange) network_.ResumeNode(GetNodeId(1));
+
+    CommitBurst("b", 2);
+    StartPolling(*holder_);
+    loop_.RunFor(10s);
+    ASSERT_THAT(holder_->events, SizeIs(1));
+  }
+
+  void ExpectOneFurtherEvent(Duration duration) {
+    loop_.RunFor(duration);
+    EXPECT_THAT(holder_->events, SizeIs(2));
+  }
+
+  TestConsumer* holder_ = nullptr;
+};
+
+TEST_P(MovedEventTest, CountsUntilItIsAcknowledged) {
+  ASSERT_NO_FATAL_FAILURE(MoveHeldEvent());
+  Acknowledge({"a/0", 1});
+  ExpectOneFurtherEvent(200ms);
+}
+
+TEST_P(MovedEventTest, CountsUntilItsNack) {
+  ASSERT_NO_FATAL_FAILURE(MoveHeldEvent());
+  holder_->feed->Nack({.name = "a/0", .version = 1, .delivery_count = 1});
+  ExpectOneFurtherEvent(200ms);
+}
+
+TEST_P(MovedEventTest, CountsUntilItsAckTimeout) {
+  request_defaults_.ack_timeout = 20s;
+  ASSERT_NO_FATAL_FAILURE(MoveHeldEvent());
+  ExpectOneFurtherEvent(11s);
+}
+
+TEST_P(MovedEventTest, CountsUntilItsStreamIsDeleted) {
+  ASSERT_NO_FATAL_FAILURE(MoveHeldEvent());
+  DeleteStream("a");
+  CommitVersion("a/0");
+  ExpectOneFurtherEvent(2s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Causes, MovedEventTest,
+                         testing::Values(MoveCause::kSuspicion, MoveCause::kLeaderChange,
+                                         MoveCause::kNodeChange));
+
 TEST_F(SubscriptionGroupTest, NewMemberTakesTheBacklogThatTheOwnerHasSkipped) {
   StartCluster(8);
   for (int count = 0; count < 5; ++count) CommitBurst("a", 8);
