@@ -11,11 +11,21 @@ A block's offset and global shape could be in its version's record or in its obj
 It costs one more request to each holder for each step. Also, the geometry of a lost version is unknown: a box that other blocks cover can
 still be read, but `arrays` and `blocks` raise `LostError`.
 
-## Groups keep no new replicated state
+## Leases are soft state, and partial acknowledgements are logged
 
-A step is consumed when the group has acknowledged all its versions. Leases of steps, and the partial acknowledgements of a collective
-group, are soft state of the home shard's leader; members send them again to a new leader. If a rank acknowledges a step and exits, and the
-leader then changes before the other ranks have acknowledged it, the step waits for that rank's restart.
+A step is consumed when the group has acknowledged all its versions. Leases of steps are soft state of the home shard's leader, which members
+send again to a new leader. The partial acknowledgements of a collective group were too at first. But if a rank acknowledged a step and exited, and the
+leader then changed, the step waited for that rank's restart.
+
+| Option | Result |
+| --- | --- |
+| The reader's node, or the other readers, repeat the reports of one that has ended | Still lost if that node is the leader, or if the ranks run one after another |
+| Each rank acknowledges the versions as a group of its own | `size` times the acknowledgements of every name |
+| One log entry in the home shard for each start and each `ack` | Chosen |
+
+An `ack` now costs one commit, and the one that completes a step of several readers three instead of one. In exchange, collective readers need no thread,
+no periodic report and no list of their steps, and a replaced reader is fenced at once under every leader. The table is in the snapshot's header, so it has limits:
+it evicts the groups that have reported least recently, first those without a pending step, and the lowest steps of the group that has the most.
 
 ## Steps that retire before the run decides on them
 

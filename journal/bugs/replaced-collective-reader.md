@@ -10,7 +10,6 @@ The first report afterwards set the group's size, whoever sent it.
 later start wins, in whichever order the reports arrive. Readers report periodically also while they have no step to report,
 and one that has been refused stays refused.
 
-**Limit.** A new leader accepts a replaced reader until a successor's next report, about a tenth of `failure_timeout`
-later, which discards that reader's partial acknowledgements. A step that all the replaced readers acknowledge in that time is consumed.
+**Later.** A new leader still accepted a replaced reader until a successor's next report. The starts are now [log entries](../steps-and-global-arrays.md), ordered by their log times.
 
 **Test.** `test_replaced_collective_reader.py`; both cases failed before.

@@ -76,7 +76,7 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ServeRunRequest<ReadStepsRequest>);
     AddRoute(&Shard::ServeRunRequest<AwaitStepsRequest>);
     AddRoute(&Shard::ServeRunRequest<LeaseStepsRequest>);
-    AddRoute(&Shard::ServeRunRequest<ReportReadStepsRequest>);
+    AddRoute(&Shard::ProposeRequest<ReportReaderRequest>);
     handlers_.Register<SampleNotice>([this](const SampleNotice& notice) {
       if (shards_.contains(notice.shard)) shards_.at(notice.shard)->OfferSample(notice);
     });

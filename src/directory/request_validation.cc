@@ -120,6 +120,14 @@ Status ValidateRequest(const ReportWorkerRequest& request) {
   return ValidateRecipeName(request.report.recipe);
 }
 
+Status ValidateRequest(const ReportReaderRequest& request) {
+  ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(request.member.stream));
+  ROSTRUM_RETURN_IF_ERROR(ValidateGroupName(request.member.group));
+  ROSTRUM_RETURN_IF_ERROR(
+      ValidateRange("reader size", request.size, 1, ReportReaderRequest::kMaxSize));
+  return ValidateRange("reader rank", request.rank, 0, request.size - 1);
+}
+
 Status ValidateRequest(const OfferReplicasRequest& request) {
   for (const ReplicaOffer& offer : request.offers) {
     if (!offer.name.empty()) ROSTRUM_RETURN_IF_ERROR(ValidateName(offer.name));

@@ -8,6 +8,7 @@
 #include "protocol/lineage_messages.h"
 #include "protocol/name_state_messages.h"
 #include "protocol/run_messages.h"
+#include "protocol/step_messages.h"
 
 namespace rostrum {
 
@@ -30,6 +31,7 @@ Status ValidateRequest(const RestoreNameRequest& request);
 Status ValidateRequest(const CountStepsRequest& request);
 Status ValidateRequest(const PinInputRequest& request);
 Status ValidateRequest(const ReportWorkerRequest& request);
+Status ValidateRequest(const ReportReaderRequest& request);
 Status ValidateRequest(const OfferReplicasRequest& request);
 
 }  // namespace rostrum

@@ -1,5 +1,5 @@
-// Requests to shards that find a stream's complete steps, and that divide them within a group. None
-// writes a log entry: a group's only durable state is its acknowledgement of a step's versions.
+// Requests to shards that find a stream's complete steps, and that divide them within a group. Only
+// ReportReaderRequest is a log entry.
 #pragma once
 
 #include <compare>
@@ -79,8 +79,7 @@ struct ReadStepsRequest {
   uint32_t first_row = 0;
 };
 
-// The following go to the stream's home shard, whose leader keeps their state for its term. Members
-// repeat what they hold when they see another `table_id`.
+// The following go to the stream's home shard.
 
 // Returns once the stream's record has another revision, a member releases a step, or `wait_time`
 // has passed.
@@ -100,7 +99,8 @@ struct StepGroupMemberId {
   uint64_t id = 0;  // Random, and new in every subscription.
 };
 
-// For a member that shares the steps with others. A lease lasts for `failure_timeout`.
+// For a member that shares the steps with others. A lease lasts for `failure_timeout`, and
+// only the leader knows it, so members repeat theirs when they see another `table_id`.
 struct LeaseStepsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "LeaseSteps"};
   struct Reply {
@@ -117,26 +117,21 @@ struct LeaseStepsRequest {
   uint64_t known_table_id = 0;
 };
 
-// Orders the starts of a group's collective readers, also across leaders.
-struct ReaderStart {
-  uint64_t term = 0;
-  uint64_t number = 0;
-
-  auto operator<=>(const ReaderStart&) const = default;
+enum class ReaderReportKind : uint8_t {
+  kStart,     // It will read every unconsumed step, so its predecessor's reports no longer count.
+  kRead,      // It has acknowledged `step`.
+  kConsumed,  // The versions of `step` have been acknowledged.
 };
 
 // For a collective reader. Fails with kFenced if one that started later has its rank or another
-// size.
-struct ReportReadStepsRequest {
-  static constexpr MessageType kType{Plane::kConsensus, "ReportReadSteps"};
-  static constexpr size_t kMaxStepCount = 1024;
+// size. It is idempotent.
+struct ReportReaderRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ReportReader"};
+  static constexpr uint32_t kMaxSize = 65536;
   struct Reply {
-    uint64_t table_id = 0;
-    ReaderStart start;
-    std::vector<StepKey> completed_steps;  // Those of `read_steps` that every reader has read.
-    // The steps that this reader has read, and that are not consumed, unless they are very many.
-    std::optional<std::vector<StepKey>> pending_steps;
-    std::map<StepKey, LostNames> lost_names;  // Of `completed_steps`, from all readers.
+    Duration start_time{};  // In log time.
+    // Set, with those of all readers, if the report is kRead and every reader has read the step.
+    std::optional<LostNames> lost_names;
   };
 
   GroupId shard{};
@@ -144,12 +139,10 @@ struct ReportReadStepsRequest {
   StepGroupMemberId member;
   uint32_t rank = 0;
   uint32_t size = 0;
-  // The reader will read every unconsumed step, so the reports of its predecessor no longer count.
-  bool is_start = false;
-  ReaderStart start;  // Without `is_start`: from the reply to that request.
-  std::vector<StepKey> read_steps;
-  std::vector<StepKey> consumed_steps;      // Their versions have been acknowledged.
-  std::map<StepKey, LostNames> lost_names;  // Of `read_steps`.
+  ReaderReportKind kind = ReaderReportKind::kStart;
+  Duration start_time{};  // From the reply to kStart.
+  StepKey step;
+  LostNames lost_names;
 };
 
 }  // namespace rostrum

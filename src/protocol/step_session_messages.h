@@ -93,12 +93,12 @@ struct LeaseStepsRequest {
   Duration timeout{};
 };
 
-// Before it replies, the node acknowledges the versions of the steps that every reader has read.
-struct ReportReadStepsRequest {
-  static constexpr MessageType kType{Plane::kSession, "session.ReportReadSteps"};
-  using Reply = rostrum::ReportReadStepsRequest::Reply;
+// Before it replies, the node acknowledges the versions of a step that every reader has read.
+struct ReportReaderRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.ReportReader"};
+  using Reply = rostrum::ReportReaderRequest::Reply;
 
-  rostrum::ReportReadStepsRequest shard_request;
+  rostrum::ReportReaderRequest shard_request;
   Duration timeout{};
 };
 

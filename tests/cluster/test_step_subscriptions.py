@@ -165,7 +165,24 @@ def test_step_is_consumed_once_every_reader_has_acknowledged(shared_cluster, str
     assert list_retained_steps(client, stream) == []
 
 
-@pytest.mark.parametrize("options", [{"reader": (0, 1)}, {"group": "a", "reader": (2, 2)}])
+def test_acknowledgement_of_an_ended_reader_outlasts_every_node(start_cluster):
+    cluster = start_cluster(3)
+    client = cluster.connect()
+    put_steps(client, "field", [1, 2], begin_stream(client, "field"))
+    client.close_stream("field")
+    first, second = open_readers(client, "field", 2)
+    assert consume_steps(first) == [1, 2]
+    for node in cluster.nodes:
+        node.restart()
+        cluster.wait_until_ready()
+    assert consume_steps(second) == [1, 2]
+    assert list_retained_steps(client, "field") == []
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"reader": (0, 1)}, {"group": "a", "reader": (2, 2)}, {"group": "a", "reader": (0, 65537)}],
+)
 def test_invalid_reader(shared_cluster, options):
     with pytest.raises(rostrum.InvalidArgumentError, match="reader"):
         shared_cluster.connect().subscribe_steps("field", **options)

@@ -1,7 +1,5 @@
 #include "client/steps/step_group_member.h"
 
-#include <algorithm>
-
 #include "client/acknowledgements.h"
 #include "client/background_thread.h"
 
@@ -12,7 +10,13 @@ Result<std::shared_ptr<StepGroupMember>> StepGroupMember::Join(
     Epoch epoch, CallContext& call) {
   auto member = std::make_shared<StepGroupMember>(std::move(session), std::move(id), reader, epoch);
   ROSTRUM_RETURN_IF_ERROR(member->session_->connections->GetConnection(call));
-  if (reader) ROSTRUM_RETURN_IF_ERROR(member->ReportReadSteps(/*is_start=*/true, call));
+  if (reader) {
+    const Result<Duration> start_time =
+        member->ReportReader({.kind = ReaderReportKind::kStart}, call);
+    ROSTRUM_RETURN_IF_ERROR(start_time);
+    member->start_time_ = *start_time;
+    return member;
+  }
   ROSTRUM_RETURN_IF_ERROR(
       StartBackgroundThread("rostrum-steps", [member] { member->RunRenewals(); }));
   return member;
@@ -30,17 +34,10 @@ void StepGroupMember::HoldStep(StepKey step) {
 
 Status StepGroupMember::AckStep(const session::StepReply& step, const LostNames& lost_names,
                                 CallContext& call) {
-  std::unique_lock lock(mutex_, std::defer_lock);
   if (reader_) {
-    constexpr size_t kMaxReadStepCount = 65536;
-    lock.lock();
-    if (read_steps_.size() == kMaxReadStepCount) read_steps_.erase(read_steps_.begin());
-    read_steps_[step.key] = {.lost_names = lost_names};
-    lock.unlock();
-    while (true) {
-      const Result<bool> has_more_steps = ReportReadSteps(/*is_start=*/false, call);
-      if (!has_more_steps.ok() || !*has_more_steps) return has_more_steps.status();
-    }
+    return ReportReader(
+               {.kind = ReaderReportKind::kRead, .step = step.key, .lost_names = lost_names}, call)
+        .status();
   }
 
   // A version that is lost by now is skipped and not consumed, because it may not have been read.
@@ -56,12 +53,13 @@ Status StepGroupMember::AckStep(const session::StepReply& step, const LostNames&
   for (const Status& status : SendAcknowledgements(*session_, acknowledgements, call)) {
     ROSTRUM_RETURN_IF_ERROR(status);
   }
-  lock.lock();
+  const std::lock_guard lock(mutex_);
   held_steps_.erase(step.key);
   return {};
 }
 
 void StepGroupMember::Leave() {
+  if (reader_) return;
   std::unique_lock lock(mutex_);
   is_leaving_ = true;
   changed_.notify_all();
@@ -74,16 +72,10 @@ void StepGroupMember::RunRenewals() {
   std::unique_lock lock(mutex_);
   while (!has_left_) {
     const bool is_last = changed_.wait_for(lock, interval, [this] { return is_leaving_; });
-    // A reader without steps reports too, so that every leader can refuse its predecessor.
-    const bool must_report = !held_steps_.empty() || !read_steps_.empty() || (reader_ && !is_last);
+    const bool holds_steps = !held_steps_.empty();
     lock.unlock();
     CallContext call({.timeout = 2 * interval});
-    Status status;
-    if (must_report && !reader_) status = RenewLeases(is_last, call);
-    for (Result<bool> has_more_steps = must_report && reader_; status.ok() && *has_more_steps;) {
-      has_more_steps = ReportReadSteps(/*is_start=*/false, call);
-      status = has_more_steps.status();
-    }
+    const Status status = holds_steps ? RenewLeases(is_last, call) : Status();
     lock.lock();
     has_left_ = is_last || status.code() == ErrorCode::kCancelled;
   }
@@ -98,50 +90,15 @@ Status StepGroupMember::RenewLeases(bool releases_steps, CallContext& call) {
   return session_->connections->Call(session::LeaseStepsRequest{request}, call).status();
 }
 
-Result<bool> StepGroupMember::ReportReadSteps(bool is_start, CallContext& call) {
-  // The node acknowledges each step that a report completes.
-  constexpr size_t kMaxReportedStepCount = 16;
-  ReportReadStepsRequest request{.epoch = epoch_,
-                                 .member = id_,
-                                 .rank = reader_.value().rank,
-                                 .size = reader_.value().size,
-                                 .is_start = is_start};
-  std::vector<StepKey> reported_steps;
-  std::unique_lock lock(mutex_);
-  ROSTRUM_RETURN_IF_ERROR(fence_);
-  request.start = start_;
-  const uint64_t known_table_id = table_id_;
-  for (const auto& [step, read_step] : read_steps_) {
-    if (read_step.table_id != table_id_ && request.read_steps.size() < kMaxReportedStepCount) {
-      request.read_steps.push_back(step);
-      if (!read_step.lost_names.empty()) request.lost_names[step] = read_step.lost_names;
-    } else if (read_step.table_id == table_id_ &&
-               reported_steps.size() < 2 * ReportReadStepsRequest::kMaxStepCount) {
-      reported_steps.push_back(step);
-    }
-  }
-  lock.unlock();
-  const auto reply = session_->connections->Call(session::ReportReadStepsRequest{request}, call);
-  lock.lock();
-  if (reply.code() == ErrorCode::kFenced) fence_ = reply.status();
+Result<Duration> StepGroupMember::ReportReader(ReportReaderRequest request, CallContext& call) {
+  request.epoch = epoch_;
+  request.member = id_;
+  request.rank = reader_.value().rank;
+  request.size = reader_.value().size;
+  request.start_time = start_time_;
+  const auto reply = session_->connections->Call(session::ReportReaderRequest{request}, call);
   ROSTRUM_RETURN_IF_ERROR(reply);
-
-  start_ = reply->message.start;
-  table_id_ = reply->message.table_id;
-  for (const StepKey step : request.read_steps) {
-    // Another thread's report may have consumed the step.
-    if (const auto entry = read_steps_.find(step); entry != read_steps_.end())
-      entry->second.table_id = table_id_;
-  }
-  for (const StepKey step : reply->message.completed_steps) read_steps_.erase(step);
-  if (const auto& pending_steps = reply->message.pending_steps;
-      pending_steps && table_id_ == known_table_id) {
-    for (const StepKey step : reported_steps) {
-      if (!std::ranges::binary_search(*pending_steps, step)) read_steps_.erase(step);
-    }
-  }
-  return std::ranges::any_of(
-      read_steps_, [this](const auto& entry) { return entry.second.table_id != table_id_; });
+  return reply->message.start_time;
 }
 
 }  // namespace rostrum::client

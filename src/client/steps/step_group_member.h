@@ -1,7 +1,6 @@
 #pragma once
 
 #include <condition_variable>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -15,8 +14,8 @@
 namespace rostrum::client {
 
 // One process's membership in a group that reads steps. A background thread renews the leases of a
-// member that shares the steps, and repeats a collective reader's reports to a new leader. So a
-// member may compute for any time, and a dead or frozen one loses its steps. Thread-safe.
+// member that shares the steps. So it may compute for any time, and a dead or frozen one loses its
+// steps. Thread-safe.
 class StepGroupMember {
  public:
   static Result<std::shared_ptr<StepGroupMember>> Join(std::shared_ptr<Session> session,
@@ -36,31 +35,22 @@ class StepGroupMember {
   void Leave();
 
  private:
-  struct ReadStep {
-    uint64_t table_id = 0;  // Of the table that has the step, or 0.
-    LostNames lost_names;
-  };
-
   void RunRenewals();
   Status RenewLeases(bool releases_steps, CallContext& call);
-  // Sends one request, with the read steps that the home shard's leader lacks. Returns whether it
-  // lacks further ones.
-  Result<bool> ReportReadSteps(bool is_start, CallContext& call);
+  // Adds this reader's identity to `request`. Returns the time of its start.
+  Result<Duration> ReportReader(ReportReaderRequest request, CallContext& call);
 
   const std::shared_ptr<Session> session_;
   const StepGroupMemberId id_;
   const std::optional<CollectiveReader> reader_;
   const Epoch epoch_;
+  Duration start_time_{};  // Of a collective reader. Constant after Join.
 
   std::mutex mutex_;
   std::condition_variable changed_;
   bool is_leaving_ = false;
   bool has_left_ = false;
   std::set<StepKey> held_steps_;
-  uint64_t table_id_ = 0;
-  ReaderStart start_;
-  Status fence_;  // A replaced reader stays replaced, also after its successor has ended.
-  std::map<StepKey, ReadStep> read_steps_;  // Of a collective reader, until they are consumed.
 };
 
 }  // namespace rostrum::client

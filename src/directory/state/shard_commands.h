@@ -18,6 +18,7 @@
 #include "protocol/name_state_messages.h"
 #include "protocol/parking_messages.h"
 #include "protocol/run_restore_messages.h"
+#include "protocol/step_messages.h"
 
 namespace rostrum {
 
@@ -168,7 +169,7 @@ using ShardCommand = std::variant<
     FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest, RecordAssignmentCommand,
     DecideRunRecordCommand, ApplyRunRecordCommand, CheckRetentionCommand, ChecksumCommand,
     RefoundShardCommand, OpenShardCommand, RestoreRunsRequest, RetireLostCommand, AckBatchRequest,
-    RetireMatchingRequest, ParkVersionRequest, RetryParkedRequest>;
+    RetireMatchingRequest, ParkVersionRequest, RetryParkedRequest, ReportReaderRequest>;
 
 // An entry applies by the rules of the build that proposed it, so that a replica which replays it
 // after an upgrade reaches the same state as one whose snapshot includes it.

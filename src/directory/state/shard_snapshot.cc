@@ -34,6 +34,7 @@ struct SnapshotHeader {
   Duration recovery_time{};
   Retention::SparedTimeMap spared_times;
   ParkedVersions::Table parked_versions;
+  CollectiveGroups::Table collective_groups;
 };
 
 template <typename Row>
@@ -56,16 +57,27 @@ Status DecodeRows(Decoder& decoder, auto restore_row) {
 }  // namespace
 
 ShardSnapshotSource::ShardSnapshotSource(const ShardState& state, uint64_t* checksum)
-    : part_(Encode(std::tuple(
-          SnapshotPartKind::kHeader, kFormatVersion,
-          SnapshotHeader{
-              state.time_, state.map_, state.memory_budget_bytes_, state.phase_change_time_,
-              state.puts_.header(), state.claims_.fences(), state.sweeper_.cursors(),
-              state.lineage_.recipes(), state.catalog_.ListDeletions(),
-              state.retention_.age_check_time(), state.runs_.streams(), state.catalog_.origins(),
-              state.puts_.client_horizons().table(), state.catalog_.reclaimed_names().header(),
-              state.recovery_.header(), state.runs_.last_deleted_runs(), state.recovery_time_,
-              state.retention_.spared_times(), state.parked_.table()}))),
+    : part_(Encode(std::tuple(SnapshotPartKind::kHeader, kFormatVersion,
+                              SnapshotHeader{state.time_,
+                                             state.map_,
+                                             state.memory_budget_bytes_,
+                                             state.phase_change_time_,
+                                             state.puts_.header(),
+                                             state.claims_.fences(),
+                                             state.sweeper_.cursors(),
+                                             state.lineage_.recipes(),
+                                             state.catalog_.ListDeletions(),
+                                             state.retention_.age_check_time(),
+                                             state.runs_.streams(),
+                                             state.catalog_.origins(),
+                                             state.puts_.client_horizons().table(),
+                                             state.catalog_.reclaimed_names().header(),
+                                             state.recovery_.header(),
+                                             state.runs_.last_deleted_runs(),
+                                             state.recovery_time_,
+                                             state.retention_.spared_times(),
+                                             state.parked_.table(),
+                                             state.collective_groups_.table()}))),
       outputs_(state.lineage_.outputs()),
       pins_(state.lineage_.pins()),
       names_(state.catalog_.names()),
@@ -184,6 +196,7 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
   state.retention_.RestoreSparedTimes(std::move(header.spared_times));
   state.runs_.RestoreStreams(std::move(header.runs), std::move(header.last_deleted_runs));
   state.parked_.RestoreTable(std::move(header.parked_versions));
+  state.collective_groups_.RestoreTable(std::move(header.collective_groups));
   state.catalog_.RestoreOrigins(header.origins);
   state.catalog_.reclaimed_names().RestoreHeader(std::move(header.reclaimed_names));
   return decoder.Finish();

@@ -593,6 +593,7 @@ Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
     const bool releases_versions = !spares_versions && retention_.StopSparingVersions(stream);
     if (WasStreamDeleted(map_, command.epoch, stream, entry)) {
       runs_.DeleteStream(stream);
+      collective_groups_.DeleteStream(stream);
       if (catalog_.DeleteNames(stream, command.epoch)) puts_.ShareHorizons();
     } else if (is_new || releases_versions ||
                entry.value_or(StreamEntry()).options != map_.GetStream(stream).options) {

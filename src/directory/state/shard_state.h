@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "directory/lineage/state/lineage_machine.h"
+#include "directory/state/collective_groups.h"
 #include "directory/state/parked_versions.h"
 #include "directory/state/put_history.h"
 #include "directory/state/recovery_table.h"
@@ -52,6 +53,7 @@ class ShardState {
   const RunTable& runs() const { return runs_; }
   const Retention& retention() const { return retention_; }
   const ParkedVersions& parked() const { return parked_; }
+  const CollectiveGroups& collective_groups() const { return collective_groups_; }
   const RecoveryTable& recovery() const { return recovery_; }
 
   // True while a change of a stream has not reached all of its versions.
@@ -70,6 +72,9 @@ class ShardState {
     return parked_.Apply(request, map_);
   }
   Result<uint64_t> Apply(const RetryParkedRequest& request) { return parked_.Apply(request); }
+  Result<ReportReaderRequest::Reply> Apply(const ReportReaderRequest& request) {
+    return collective_groups_.Apply(request);
+  }
   Result<EmptyReply> Apply(const RestoreNameRequest& request);
   Result<EmptyReply> Apply(const RetireRequest& request);
   Result<RetireMatchingRequest::Reply> Apply(const RetireMatchingRequest& request);
@@ -129,6 +134,7 @@ class ShardState {
   StreamCounters counters_{map_, catalog_};
   ReplicaTracker replicas_{map_, catalog_, claims_, lineage_, counters_, effects_};
   RunTable runs_{rules_, time_, map_, catalog_};
+  CollectiveGroups collective_groups_{time_, map_, runs_};
   Retention retention_{rules_, map_, catalog_, lineage_, replicas_, runs_};
   StreamSweeper sweeper_{catalog_, counters_, replicas_, retention_};
   LineageMachine lineage_machine_{time_, catalog_, lineage_, replicas_, retention_, rules_};

@@ -65,72 +65,6 @@ Task<Result<LeaseStepsRequest::Reply>> StepService::Serve(LeaseStepsRequest requ
   co_return LeaseStepsRequest::Reply{.table_id = table_id_};
 }
 
-Task<Result<ReportReadStepsRequest::Reply>> StepService::Serve(ReportReadStepsRequest request) {
-  // Steps that retire before every reader has them stay in the table until this limit.
-  constexpr size_t kMaxPendingStepCount = 65536;
-  if (request.is_start) {
-    // A deposed leader would order this start before those of its successor's term.
-    const Status barrier = co_await context_.group().AwaitReadBarrier();
-    ROSTRUM_CO_RETURN_IF_ERROR(barrier);
-    request.start = {ToInteger(context_.group().GetStatus().term), ++reader_start_count_};
-  }
-  const Result<Group*> opened_group = OpenGroup(request.member, request.epoch);
-  ROSTRUM_CO_RETURN_IF_ERROR(opened_group);
-  Group& group = **opened_group;
-  ROSTRUM_CO_RETURN_IF_ERROR(AdmitReader(request, group));
-
-  ReportReadStepsRequest::Reply reply{.table_id = table_id_, .start = request.start};
-  for (const StepKey step : request.consumed_steps) group.pending_steps.erase(step);
-  for (const StepKey step : request.read_steps) {
-    PendingStep& pending = group.pending_steps[step];
-    pending.read_ranks.insert(request.rank);
-    pending.lost_names.merge(request.lost_names[step]);
-    if (pending.read_ranks.size() == group.size) {
-      reply.completed_steps.push_back(step);
-      if (!pending.lost_names.empty()) reply.lost_names[step] = pending.lost_names;
-    }
-    if (group.pending_steps.size() > kMaxPendingStepCount) {
-      group.pending_steps.erase(group.pending_steps.begin());
-    }
-  }
-  if (request.read_steps.empty() &&
-      group.pending_steps.size() <= ReportReadStepsRequest::kMaxStepCount) {
-    std::vector<StepKey>& pending_steps = reply.pending_steps.emplace();
-    for (const auto& [step, pending] : group.pending_steps) {
-      if (pending.read_ranks.contains(request.rank)) pending_steps.push_back(step);
-    }
-  }
-  co_return reply;
-}
-
-Status StepService::AdmitReader(const ReportReadStepsRequest& request, Group& group) {
-  if (request.rank >= request.size) {
-    return MakeError(ErrorCode::kInvalidArgument, "reader has the rank {} and the size {}",
-                     request.rank, request.size);
-  }
-  if (group.size != request.size && request.start > group.latest_start) {
-    group.size = request.size;
-    group.readers.clear();
-    group.pending_steps.clear();
-  }
-  if (group.size == request.size) {
-    group.latest_start = std::max(group.latest_start, request.start);
-    Reader& reader = group.readers[request.rank];
-    if (reader.member == request.member.id) return {};
-    if (request.start > reader.start) {
-      reader = {request.member.id, request.start};
-      for (auto& [step, pending] : group.pending_steps) pending.read_ranks.erase(request.rank);
-      std::erase_if(group.pending_steps,
-                    [](const auto& entry) { return entry.second.read_ranks.empty(); });
-      return {};
-    }
-  }
-  return MakeError(ErrorCode::kFenced,
-                   "a later subscription has replaced reader ({}, {}) of group {:?}, which now has "
-                   "the size {}",
-                   request.rank, request.size, request.member.group, group.size);
-}
-
 Result<StepService::Group*> StepService::OpenGroup(const StepGroupMemberId& member, Epoch epoch) {
   constexpr size_t kMaxGroupCount = 4096;
   ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(member.stream));
@@ -150,14 +84,6 @@ Result<StepService::Group*> StepService::OpenGroup(const StepGroupMemberId& memb
   Group& group = groups_[key];
   if (group.deletion_epoch < deletion_epoch) group = {.deletion_epoch = deletion_epoch};
   group.request_time = context_.loop().GetTime();
-
-  const StreamRuns& runs = context_.state().runs().GetStream(member.stream);
-  if (std::exchange(group.rollback_revision, runs.record.rollback.revision) !=
-      runs.record.rollback.revision) {
-    std::erase_if(group.pending_steps, [&](const auto& entry) {
-      return entry.first.generation < GetStepGeneration(runs.rollbacks, entry.first.step);
-    });
-  }
   return &group;
 }
 
@@ -168,14 +94,9 @@ void StepService::RemoveExpiredState() {
   for (auto& [key, group] : groups_) {
     std::erase_if(group.leases,
                   [&](const auto& entry) { return loop.HasPassed(entry.second.expiry_time); });
-    if (context_.state().map().GetStream(key.first).deletion_epoch > group.deletion_epoch) {
-      group.pending_steps.clear();
-    }
   }
   std::erase_if(groups_, [&](const auto& entry) {
-    const Group& group = entry.second;
-    return group.pending_steps.empty() &&
-           loop.HasPassed(group.request_time + context_.GetFailureTimeout());
+    return loop.HasPassed(entry.second.request_time + context_.GetFailureTimeout());
   });
 }
 

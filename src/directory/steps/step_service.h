@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 #include <utility>
 
@@ -11,7 +10,7 @@
 
 namespace rostrum {
 
-// Serves the readers of whole steps, for one term. Its tables are soft state: after their loss,
+// Serves the readers of whole steps, for one term. Its leases are soft state: after their loss,
 // members send theirs again, and at worst a step is delivered once more.
 class StepService {
  public:
@@ -20,7 +19,6 @@ class StepService {
   Task<Result<ReadStepsReply>> Serve(ReadStepsRequest request);
   Task<Result<EmptyReply>> Serve(AwaitStepsRequest request);
   Task<Result<LeaseStepsRequest::Reply>> Serve(LeaseStepsRequest request);
-  Task<Result<ReportReadStepsRequest::Reply>> Serve(ReportReadStepsRequest request);
 
   // Call it when the stream's record has changed.
   void WakeReaders(const std::string& stream);
@@ -31,36 +29,19 @@ class StepService {
     TimePoint expiry_time;
   };
 
-  struct Reader {
-    uint64_t member = 0;
-    ReaderStart start;
-  };
-
-  struct PendingStep {
-    std::set<uint32_t> read_ranks;
-    LostNames lost_names;
-  };
-
   struct Group {
     Epoch deletion_epoch{};
-    Revision rollback_revision = 0;
     TimePoint request_time;
     std::map<StepKey, Lease> leases;
-    uint32_t size = 0;  // Of the collective readers.
-    ReaderStart latest_start;
-    std::map<uint32_t, Reader> readers;            // By rank.
-    std::map<StepKey, PendingStep> pending_steps;  // Until the step is consumed.
   };
 
   // Fails with kNotFound if the stream was deleted after `epoch`.
   Result<Group*> OpenGroup(const StepGroupMemberId& member, Epoch epoch);
   void RemoveExpiredState();
-  static Status AdmitReader(const ReportReadStepsRequest& request, Group& group);
 
   const LeaderContext& context_;
   const TimePoint start_time_ = context_.loop().GetTime();
   uint64_t table_id_ = 0;
-  uint64_t reader_start_count_ = 0;
   TimePoint next_removal_time_;
   std::map<std::pair<std::string, std::string>, Group> groups_;  // By stream and name.
   std::map<std::string, Notifier> notifiers_;                    // By stream, while a reader waits.

@@ -16,7 +16,7 @@ StepHandlers::StepHandlers(SessionContext& context)
   handlers_.Register(this, &StepHandlers::BeginSteps);
   handlers_.Register(this, &StepHandlers::PollStep);
   handlers_.Register(this, &StepHandlers::LeaseSteps);
-  handlers_.Register(this, &StepHandlers::ReportReadSteps);
+  handlers_.Register(this, &StepHandlers::ReportReader);
 }
 
 Task<Result<session::StepReply>> StepHandlers::GetStep(session::GetStepRequest request) {
@@ -141,33 +141,32 @@ Task<Result<LeaseStepsRequest::Reply>> StepHandlers::LeaseSteps(
   return context_.leaders.Call(lease.shard, lease, MakeDeadline(request.timeout));
 }
 
-Task<Result<ReportReadStepsRequest::Reply>> StepHandlers::ReportReadSteps(
-    session::ReportReadStepsRequest request) {
-  ReportReadStepsRequest& report = request.shard_request;
+Task<Result<ReportReaderRequest::Reply>> StepHandlers::ReportReader(
+    session::ReportReaderRequest request) {
+  ReportReaderRequest& report = request.shard_request;
   const StepGroupMemberId& member = report.member;
   const TimePoint deadline = MakeDeadline(request.timeout);
   report.shard = context_.view.map().GetShard(member.stream);
   auto reply = co_await context_.leaders.Call(report.shard, report, deadline);
-  if (!reply.ok() || reply->completed_steps.empty()) co_return reply;
+  if (!reply.ok() || !reply->lost_names) co_return reply;
 
-  for (const StepKey key : reply->completed_steps) {
-    const Result<StreamSteps> lookup =
-        co_await directory_.LookUpStep(member.stream, key.step, member.group, deadline);
-    ROSTRUM_CO_RETURN_IF_ERROR(lookup);
-    if (lookup->versions.empty() || lookup->steps.at(key.step).generation != key.generation)
-      continue;
+  const StepKey key = report.step;
+  const Result<StreamSteps> lookup =
+      co_await directory_.LookUpStep(member.stream, key.step, member.group, deadline);
+  ROSTRUM_CO_RETURN_IF_ERROR(lookup);
+  if (!lookup->versions.empty() && lookup->steps.at(key.step).generation == key.generation) {
     if (lookup->progress.deletion_epoch > report.epoch) {
       co_return MakeError(ErrorCode::kNotFound, "stream {:?} was deleted", member.stream);
     }
-    const LostNames& lost_names = reply->lost_names[key];
+    const LostNames& lost_names = reply->lost_names.value();
     const Status status =
         co_await directory_.AckVersions(*lookup, member.group, lost_names, deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(status);
   }
-  report.read_steps.clear();
+  if (report.size == 1) co_return reply;  // The shard has no entry for the step.
+  report.kind = ReaderReportKind::kConsumed;
   report.lost_names.clear();
-  report.consumed_steps = reply->completed_steps;
-  // If this fails, the steps only stay in the leader's table.
+  // If this fails, the step only stays in the shard's table.
   std::ignore = co_await context_.leaders.Call(report.shard, report, deadline);
   co_return reply;
 }

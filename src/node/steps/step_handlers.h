@@ -27,8 +27,7 @@ class StepHandlers {
   Task<Result<session::StepCursor>> BeginSteps(session::BeginStepsRequest request);
   Task<Result<session::PollStepRequest::Reply>> PollStep(session::PollStepRequest request);
   Task<Result<LeaseStepsRequest::Reply>> LeaseSteps(session::LeaseStepsRequest request);
-  Task<Result<ReportReadStepsRequest::Reply>> ReportReadSteps(
-      session::ReportReadStepsRequest request);
+  Task<Result<ReportReaderRequest::Reply>> ReportReader(session::ReportReaderRequest request);
 
   TimePoint MakeDeadline(Duration timeout) const;
 

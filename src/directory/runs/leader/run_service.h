@@ -35,7 +35,6 @@ class RunService {
   auto Serve(ReadStepsRequest request) { return steps_.Serve(std::move(request)); }
   auto Serve(AwaitStepsRequest request) { return steps_.Serve(std::move(request)); }
   auto Serve(LeaseStepsRequest request) { return steps_.Serve(std::move(request)); }
-  auto Serve(ReportReadStepsRequest request) { return steps_.Serve(std::move(request)); }
 
   void OnCommandApplied(const ShardCommand& command);
   std::vector<std::string> ListProblems() const;
