@@ -127,9 +127,10 @@ Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
   NameRow& row = catalog.GetMutableName(name);
   row.latest_version = request.latest_version;
   if (request.history.empty()) return name;
-  // A paused worker can repeat its request after the restore, and must not undo a later rollback.
+  // A paused worker can repeat its request after the restore, and must not undo later changes. Only
+  // a history imports an origin for the last version.
   if (rules >= ShardRules::kRelease4 && version == request.latest_version &&
-      !row.details->rolled_back_versions.ranges.empty()) {
+      row.details->imported_origins.contains(version)) {
     return name;
   }
   row.sequences = history->sequences;

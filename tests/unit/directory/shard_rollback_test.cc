@@ -489,16 +489,43 @@ TEST_F(ShardRollbackTest, RandomRepeatsNeitherCommitTwiceNorPassForCommitted) {
   }
 }
 
-TEST_F(ShardRollbackTest, RepeatedRestoreOfANameKeepsALaterRollback) {
-  DeclareStream("s", {.keep_last = 3});
-  for (const int64_t step : {1, 2}) PutStep(step);
+// "s/a" is restored with the steps 1 to 4, of which the second has retired.
+class RepeatedRestoreTest : public ShardRollbackTest {
+ protected:
+  void SetUp() override {
+    ShardStateDriver source;
+    for (const int64_t step : {1, 2, 3, 4}) source.PutVersion("s/a", step);
+    ASSERT_EQ(source.RetireVersion("s/a", 2), kOk);
+    history_ = source.reader.Read(ListNameStatesRequest{.pattern = "s/*"}).names.at(0).history;
+    PutVersion("s/a", 1);
+    ASSERT_TRUE(Apply(RestoreNameRequest{{}, "s/a", 1, 2}).ok());
+    for (const int64_t step : {3, 4}) PutVersion("s/a", step);
+    RestoreHistory();
+    DeclareStream("s", {.keep_last = 4});
+  }
+
+  void RestoreHistory() {
+    ASSERT_TRUE(Apply(RestoreNameRequest{{}, "s/a", 4, 4, history_, map.epoch}).ok());
+  }
+  void ExpectRepeatedStepsToRetainTheFirst() {
+    for (const int64_t step : {2, 3, 4}) ASSERT_EQ(PutStep(step), kOk);
+    EXPECT_THAT(ListLiveVersions("s/a"), ElementsAre(1, 5, 6, 7));
+  }
+
+  Bytes history_;
+};
+
+TEST_F(RepeatedRestoreTest, KeepsALaterRollback) {
   RollBack(1);
-  for (const int64_t step : {2, 3}) PutStep(step);
-  const NameState name = reader.Read(ListNameStatesRequest{.pattern = "s/*"}).names.at(0);
+  RestoreHistory();
+  ExpectRepeatedStepsToRetainTheFirst();
+}
+
+TEST_F(RepeatedRestoreTest, KeepsALaterRetirementOutOfOrder) {
+  ASSERT_EQ(RetireVersion("s/a", 3), kOk);
+  RestoreHistory();
   RollBack(1);
-  ASSERT_TRUE(Apply(RestoreNameRequest{{}, "s/a", 4, 4, name.history, map.epoch}).ok());
-  ASSERT_EQ(PutStep(2), kOk);
-  EXPECT_EQ(LookUp("s/a", {.version = 1}).code(), kOk);
+  ExpectRepeatedStepsToRetainTheFirst();
 }
 
 TEST_F(ShardRollbackTest, ImportKeepsTheStepsThatTheSecondReleaseForgot) {
