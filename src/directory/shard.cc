@@ -29,6 +29,15 @@ Version FindStepEnd(const Catalog& catalog, std::string_view name, VersionRange 
                                     : range.last;
 }
 
+Task<Result<bool>> ScanForVersionOnlyOn(const LeaderContext& context, std::vector<NodeId> nodes) {
+  std::optional cursor = ReplicaTracker::HolderCursor();
+  while (!context.state().replicas().ScanForVersionOnlyOn(nodes, cursor)) {
+    if (!cursor) co_return false;
+    co_await Sleep(context.loop(), Duration::zero());
+  }
+  co_return true;
+}
+
 ShardLogEntry DecodeEntry(ByteView command) {
   Result<ShardLogEntry> entry = Decode<ShardLogEntry>(command);
   // The log is checksummed, so only a newer build can have written such an entry. Skipping it would
@@ -178,7 +187,22 @@ Task<Result<RetireLostVersionsRequest::Reply>> Shard::RetireLostVersions(
   co_return reply;
 }
 
+Task<Result<bool>> Shard::HasVersionOnlyOn(const ShardStatusRequest& request) {
+  const ReadClockRequest barrier{id_};
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitAppliedEpoch(GetRequiredEpoch(request)));
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await ReadState(barrier));
+  std::vector<NodeId> nodes = request.silent_nodes;
+  std::ranges::sort(nodes);
+  // Version ids differ between states, so the scan must not outlast the leadership.
+  const auto scan = leader_->RunDuringTerm(ScanForVersionOnlyOn(leader_->context(), nodes));
+  co_return co_await AwaitValue(scan);
+}
+
 Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {
+  // The counters are read last, so they show any replica that a version loses during the scan.
+  Result<bool> needs_silent_nodes = false;
+  if (!request.silent_nodes.empty()) needs_silent_nodes = co_await HasVersionOnlyOn(request);
+  ROSTRUM_CO_RETURN_IF_ERROR(needs_silent_nodes);
   Result<ShardStatus> status = co_await ReadState(request);
   if (status.ok() && state_->replicas().HasStaleHealth()) {
     // A caller that sees a node dead must see its versions under-protected.
@@ -188,6 +212,7 @@ Task<Result<ShardStatus>> Shard::GetStatus(const ShardStatusRequest& request) {
   }
   if (status.ok()) {
     status->leader = rpc_.local_node();
+    status->needs_silent_nodes = *needs_silent_nodes;
     const raft::GroupStatus group_status = group_->GetStatus();
     status->voters = group_status.voters;
     status->quorum = {group_status.voter_count, group_status.stalled_nodes};

@@ -131,6 +131,7 @@ class Shard : public raft::StateMachine {
   Task<Status> AwaitHoldEnd(Epoch epoch);
   // Returns false if `request` must wait for a rollback. See PendingRollbacks.
   bool AdmitCommit(const CommitRequest& request);
+  Task<Result<bool>> HasVersionOnlyOn(const ShardStatusRequest& request);
   void ScheduleHealthRefresh();
   Task<> RefreshHealth();
   // Also returns at `deadline`, and when the leadership ends.

@@ -17,6 +17,7 @@ class RepairBacklog {
     TimePoint rack_wait_end_time = kNoDeadline;  // Set once no preferred rack had a target.
     uint32_t refusal_count = 0;                  // For lack of capacity.
     bool is_active = false;
+    bool is_deferred = false;
   };
 
   // An existing entry keeps its `overdue_time`.
@@ -28,6 +29,7 @@ class RepairBacklog {
 
   // These require an entry for `id`. RemoveRepair requires that it is not active.
   void SetActive(VersionId id, bool is_active) { repairs_[id].is_active = is_active; }
+  void SetDeferred(VersionId id, bool is_deferred) { repairs_[id].is_deferred = is_deferred; }
   void RecordRefusal(VersionId id) { ++repairs_[id].refusal_count; }
   // Returns the earliest `end_time` of all calls.
   TimePoint StartRackWait(VersionId id, TimePoint end_time) {

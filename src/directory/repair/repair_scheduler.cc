@@ -457,17 +457,26 @@ void RepairScheduler::FinishTransfer(const Transfer& transfer) {
 }
 
 void RepairScheduler::DeferVersion(VersionId id) {
-  const bool is_first = deferred_versions_.empty();
-  deferred_versions_.insert(id);
-  if (is_first) tasks_.Spawn(RetryDeferredVersions());
+  if (backlog_.FindRepair(id)->is_deferred) return;
+  backlog_.SetDeferred(id, true);
+  deferred_versions_.push_back(id);
+  if (retry_task_.GetTaskCount() == 0) retry_task_.Spawn(RetryDeferredVersions());
 }
 
 Task<> RepairScheduler::RetryDeferredVersions() {
   // Keeps the cost of retrying versions that have no target at a few percent of a core.
   constexpr Duration kDelayPerVersion = std::chrono::microseconds(10);
-  co_await Sleep(context_.loop(), context_.GetRetryDelay());
-  co_await Sleep(context_.loop(), std::ssize(deferred_versions_) * kDelayPerVersion);
-  for (const VersionId id : std::exchange(deferred_versions_, {})) EnqueueVersion(id);
+  while (!deferred_versions_.empty()) {
+    co_await Sleep(context_.loop(), context_.GetRetryDelay());
+    co_await Sleep(context_.loop(), std::ssize(deferred_versions_) * kDelayPerVersion);
+    for (size_t count = deferred_versions_.size(); count > 0; --count) {
+      if (count % kScanStepSize == 0) co_await Sleep(context_.loop(), Duration::zero());
+      const VersionId id = deferred_versions_.front();
+      deferred_versions_.pop_front();
+      if (backlog_.FindRepair(id) != nullptr) backlog_.SetDeferred(id, false);
+      EnqueueVersion(id);
+    }
+  }
 }
 
 Task<> RepairScheduler::CancelTransfersToFailedTargets() {

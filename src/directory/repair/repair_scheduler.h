@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
 #include <deque>
 #include <list>
@@ -108,15 +107,16 @@ class RepairScheduler {
   RackSpread racks_{context_.view()};
   RepairBacklog backlog_;
   // Queues may contain an id more than once, or after its version has retired. Each id is checked
-  // when it is taken, and `deferred_versions_` merges the duplicates that remain.
+  // when it is taken, and DeferVersion merges the duplicates that remain.
   std::deque<VersionId> unassigned_versions_;
-  boost::unordered_flat_set<VersionId> deferred_versions_;
+  std::deque<VersionId> deferred_versions_;
   double max_bytes_per_second_ = 0;   // Of the completed transfers.
   double link_bytes_per_second_ = 0;  // The most that any source has sent, for two intervals.
   std::map<NodeId, Source> sources_;
   std::set<NodeId> ready_sources_;  // These may be able to start a transfer.
   Notifier work_added_;
   std::map<NodeId, Target> targets_;
+  TaskGroup retry_task_;
   TaskGroup tasks_;
 };
 

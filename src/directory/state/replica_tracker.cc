@@ -42,32 +42,36 @@ std::vector<VersionId> ReplicaTracker::ScanDegradedVersions(
   return ids;
 }
 
-bool ReplicaTracker::HasVersionOnlyOn(const std::vector<NodeId>& nodes) const {
+bool ReplicaTracker::ScanForVersionOnlyOn(const std::vector<NodeId>& nodes,
+                                          std::optional<HolderCursor>& cursor) const {
+  constexpr size_t kMaxVisitCount = 8 * kScanStepSize;  // A visit changes nothing.
   const auto is_elsewhere = [&](const Replica& replica) {
     return map_.IsLive(replica.node, replica.incarnation) &&
-           std::ranges::count(nodes, replica.node) == 0;
+           !std::ranges::binary_search(nodes, replica.node);
   };
   bool is_found = false;
-  for (const NodeId node : nodes) {
-    const auto entry = versions_by_node_.find(node);
-    if (is_found || entry == versions_by_node_.end()) continue;
-    entry->second.VisitIds(VersionId{}, [&](VersionId id) {
+  size_t visit_count = 0;
+  for (HolderCursor& position = cursor.value(); position.node_index < nodes.size() && !is_found;
+       position = {position.node_index + 1}) {
+    const auto entry = versions_by_node_.find(nodes[position.node_index]);
+    if (entry == versions_by_node_.end()) continue;
+    entry->second.VisitIds(position.version, [&](VersionId id) {
       is_found = std::ranges::none_of(catalog_.GetVersion(id).replicas, is_elsewhere);
-      return !is_found;
+      position.version = GetSuccessor(id);
+      return !is_found && ++visit_count < kMaxVisitCount;
     });
+    if (visit_count == kMaxVisitCount) return false;
   }
+  cursor.reset();
   return is_found;
 }
 
 size_t ReplicaTracker::CountReplicas(NodeId node) const {
-  const auto entry = versions_by_node_.find(node);
-  if (entry == versions_by_node_.end()) return 0;
-  size_t replica_count = 0;
-  entry->second.VisitIds(VersionId{}, [&](VersionId id) {
-    if (GetRecordedHealth(id) != Health::kLost) ++replica_count;
-    return true;
-  });
-  return replica_count;
+  const auto count_versions = [node](const auto& index) {
+    const auto entry = index.find(node);
+    return entry == index.end() ? 0 : entry->second.size();
+  };
+  return count_versions(versions_by_node_) - count_versions(lost_versions_by_node_);
 }
 
 ReplicaList ReplicaTracker::FilterClaims(const std::vector<ReplicaClaim>& claims) const {
@@ -235,6 +239,7 @@ void ReplicaTracker::RemoveReplica(VersionId id, size_t index) {
 }
 
 void ReplicaTracker::DropReplica(VersionId id, const Replica& replica) {
+  if (GetRecordedHealth(id) == Health::kLost) UnindexLostReplica(id, replica.node);
   auto& indexed_ids = versions_by_node_[replica.node];
   indexed_ids.EraseId(id);
   if (replica.IsLive(map_)) {
@@ -243,6 +248,12 @@ void ReplicaTracker::DropReplica(VersionId id, const Replica& replica) {
   } else if (indexed_ids.size() == 0) {
     versions_by_node_.erase(replica.node);
   }
+}
+
+void ReplicaTracker::UnindexLostReplica(VersionId id, NodeId node) {
+  auto& lost_ids = lost_versions_by_node_[node];
+  lost_ids.EraseId(id);
+  if (lost_ids.size() == 0) lost_versions_by_node_.erase(node);
 }
 
 void ReplicaTracker::ChargeLineage(VersionId id, int64_t sign) {
@@ -266,6 +277,13 @@ void ReplicaTracker::UpdateLineage(VersionId id) {
 void ReplicaTracker::UpdateHealth(VersionId id) {
   const Health health = GetHealth(id);
   const Health counted_health = GetCountedHealth(id);
+  for (const Replica& replica : catalog_.GetVersion(id).replicas) {
+    if (health == Health::kLost) {
+      lost_versions_by_node_[replica.node].InsertId(id);
+    } else if (GetRecordedHealth(id) == Health::kLost) {
+      UnindexLostReplica(id, replica.node);
+    }
+  }
   health_[ToInteger(id)] = health;
   is_counted_as_lost_[ToInteger(id)] =
       health >= Health::kUnavailable && catalog_.GetVersion(id).is_lost;

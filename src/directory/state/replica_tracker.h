@@ -24,6 +24,11 @@ class ReplicaTracker {
  public:
   static constexpr size_t kRefreshStepSize = kScanStepSize;
 
+  struct HolderCursor {
+    size_t node_index = 0;
+    VersionId version{};
+  };
+
   ReplicaTracker(const ClusterMap& map, Catalog& catalog, ClaimLedger& claims,
                  LineageTable& lineage, StreamCounters& counters, ShardEffects& effects)
       : map_(map),
@@ -49,8 +54,10 @@ class ReplicaTracker {
   std::vector<VersionId> ScanDegradedVersions(std::optional<VersionId>& cursor) const;
   // Omits lost versions, which list their former holders although those have nothing to move.
   size_t CountReplicas(NodeId node) const;
-  // True if some version has a replica on one of `nodes`, and no live replica elsewhere.
-  bool HasVersionOnlyOn(const std::vector<NodeId>& nodes) const;
+  // True if some version has a replica on one of the sorted `nodes`, and no live replica elsewhere.
+  // Runs one step from `cursor` and advances it, or resets it once the result is final.
+  bool ScanForVersionOnlyOn(const std::vector<NodeId>& nodes,
+                            std::optional<HolderCursor>& cursor) const;
   bool HasReplicas(NodeId node) const { return versions_by_node_.contains(node); }
 
   // Returns the claims that a new version may list, at most one per node. A draining node's are not
@@ -89,6 +96,7 @@ class ReplicaTracker {
   void AcceptClaim(VersionId id, const ReplicaClaim& claim);
   void RemoveReplica(VersionId id, size_t index);
   void DropReplica(VersionId id, const Replica& replica);
+  void UnindexLostReplica(VersionId id, NodeId node);
   void ChargeLineage(VersionId id, int64_t sign);
   void UpdateLineage(VersionId id);
   void UpdateHealth(VersionId id);
@@ -105,6 +113,8 @@ class ReplicaTracker {
   std::map<NodeId, VersionId> refresh_cursors_;  // The next version of each changed node.
   std::set<VersionId> surplus_versions_;
   boost::unordered_flat_map<NodeId, SortedIdSet<VersionId>> versions_by_node_;
+  // The subsets whose recorded health is kLost.
+  boost::unordered_flat_map<NodeId, SortedIdSet<VersionId>> lost_versions_by_node_;
 };
 
 }  // namespace rostrum

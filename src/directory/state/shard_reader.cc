@@ -212,9 +212,8 @@ std::optional<int64_t> ShardReader::Read(const SkipOmittedStepsRequest& request)
   return SkipOmittedSteps(catalog_, request);
 }
 
-ShardStatus ShardReader::Read(const ShardStatusRequest& request) const {
+ShardStatus ShardReader::Read(const ShardStatusRequest& /*request*/) const {
   ShardStatus status{.applied_epoch = state_.map().epoch, .streams = state_.counters().GetTotals()};
-  status.needs_silent_nodes = state_.replicas().HasVersionOnlyOn(request.silent_nodes);
   if (state_.map().phase == SpacePhase::kStopping) status.holders.emplace();
   for (const auto& [node, entry] : state_.map().nodes) {
     if (status.holders && state_.replicas().HasReplicas(node)) status.holders->push_back(node);

@@ -98,6 +98,17 @@ TEST_F(LeaderStepsTest, LeaderWithDegradedVersionsStepsDown) {
   ExpectShortSteps();
 }
 
+TEST_F(LeaderStepsTest, LeaderRetriesVersionsWithoutATarget) {
+  for (const uint64_t node : {2, 3, 4, 6, 7}) SetNodeState(node, NodeState::kDead);
+  view_.Update({.map = std::make_shared<ClusterMap>(map)});
+  GroupWithoutQuorum group;
+  const auto service = SubscriptionService::Create(rpc_, view_);
+  CutPins pins(loop_);
+  const ShardLeader leader(LeaderContext({}, rpc_, view_, group, state), *service, pins);
+  RunStep(6s, [] {});
+  ExpectShortSteps();
+}
+
 TEST_F(LeaderStepsTest, MembersLeaveABacklogTogether) {
   SubscriberTable table(loop_, view_, reader, {});
   for (uint64_t member = 0; member < 20; ++member) JoinGroup(table, member, 0s);

@@ -153,6 +153,21 @@ TEST_F(RepairTest, RetiredVersionDoesNotExcludeItsTarget) {
   }
 }
 
+TEST_F(RepairTest, StatusFindsAVersionOnSilentNodesAfterSeveralSteps) {
+  for (int index = 0; index < 5000; ++index) PutVersion("s/a", {5, 6});
+  PutVersion("s/a", {5, 7});
+  const auto needs_nodes = [this](std::vector<NodeId> nodes) {
+    return CallShard(ShardStatusRequest{.silent_nodes = std::move(nodes)})->needs_silent_nodes;
+  };
+  EXPECT_FALSE(needs_nodes({NodeId{8}, NodeId{5}}));
+  EXPECT_FALSE(needs_nodes({NodeId{6}, NodeId{7}}));
+  EXPECT_TRUE(needs_nodes({NodeId{7}, NodeId{5}}));
+  for (const auto& [node, process] : processes_) process->holder.is_full = true;
+  KillNode(7);
+  loop_.RunFor(seconds(1));
+  EXPECT_TRUE(needs_nodes({NodeId{5}}));
+}
+
 // Nodes 5, 7, 9 and 11 are in one rack, and all others in a second.
 class TwoRackRepairTest : public RepairTest {
  protected:
