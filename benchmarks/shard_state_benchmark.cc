@@ -47,6 +47,7 @@ class ShardWorkload {
   explicit ShardWorkload(const Options& options) : options_(options) {
     constexpr uint64_t kDomainCount = 25;
     map_.tolerated_failures = 1;
+    map_.shards.resize(1);
     map_.streams["snapshot"].options.until_consumed = {"analysis"};
     for (uint64_t index = 0; index < options.node_count; ++index) {
       map_.nodes[MakeNodeId(fmt::format("n{}", index))] = {.domain = DomainId{index % kDomainCount},
