@@ -37,6 +37,16 @@ the default `shard_memory`. Each entry owned a list of former holders. Entries n
 `LeaderWithDegradedVersionsStepsDown` failed before. Real nodes use jemalloc, and there the fault did not show: with 521,000 such versions, the unfixed leader's consensus
 thread used 25 ms in the second in which it lost its quorum. The fixed one used 20 ms with 1,228,000.
 
+## A node that holds many versions
+
+| Step | Before | Now |
+| --- | --- | --- |
+| The retry of 400,000 repairs without a target (`LeaderRetriesVersionsWithoutATarget`) | 340 ms | 0.6 ms, in slices of 512 |
+| The count of a draining node's replicas, for each `status` | A visit of each | Two set sizes: the lost versions have an index of their own |
+| The search for a version that only silent nodes hold, during `down` | A visit of each | Slices of 4,096, before the counters are read |
+
+A drained node's unconfirmed drops are still counted in one step, and freed in one when it dies. They are few unless a checkpoint delays them.
+
 ## Suspicions that did not reproduce
 
 One run each, on three real nodes with one shard of a million reclaimed names, at a load average of 65 on 32 cores. A second client called `stat` every 5 ms.
