@@ -17,7 +17,9 @@ constexpr int kTargetSampleCount = 3;
 // Compaction moves more bytes than the repair, so other nodes are tried first.
 constexpr uint32_t kRefusalCountBeforeCompaction = 8;
 // Bounds the time for which scheduling delays commits.
-constexpr int kMaxStepsPerCallback = 256;
+constexpr size_t kMaxStepsPerCallback = 256;
+// Of one source. More would only queue ahead of the targets' puts and gets.
+constexpr size_t kMaxBatchedVersionCount = 512;
 // A transfer that is slower than this is given to another target.
 constexpr uint64_t kMinBytesPerSecond = 256 * kKiB;
 // A transfer is slow if its remainder needs this many times as long as a restart at the best rate.
@@ -96,7 +98,8 @@ bool RepairScheduler::IsUsableTarget(NodeId node, const DomainList& covered_doma
   return target == targets_.end() || context_.loop().HasPassed(target->second.excluded_until);
 }
 
-std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id) {
+std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id,
+                                                    std::optional<NodeId> batch_target) {
   const ReplicaList& replicas = state_.catalog().GetVersion(id).replicas;
   const DomainList covered_domains = ListProtectingDomains(id);
   // No bytes move if a live holder only has to sync its copy, or if a holder is still reading its
@@ -116,6 +119,11 @@ std::optional<NodeId> RepairScheduler::ChooseTarget(VersionId id) {
   if (awaits_holder) return std::nullopt;
   const uint64_t size = state_.catalog().GetVersion(id).size;
   RackSpread::RackList avoided_racks = ListAvoidedRacks(id);
+  if (batch_target && std::ranges::count(replicas, *batch_target, &Replica::node) == 0 &&
+      IsUsableTarget(*batch_target, covered_domains) &&
+      racks_.IsOutsideRacks(*batch_target, avoided_racks)) {
+    return batch_target;
+  }
   if (!avoided_racks.empty() && !SampleTarget(covered_domains, avoided_racks)) {
     // No later repair spreads the version over racks. Within the failure timeout, a suspicion is
     // refuted or confirmed, and a target that failed is tried again.
@@ -200,14 +208,17 @@ Task<> RepairScheduler::DispatchRepairs() {
     } else {
       co_await Sleep(context_.loop(), Duration::zero());
     }
-    for (int step = 0; step < kMaxStepsPerCallback; ++step) {
+    for (size_t step = 0; step < kMaxStepsPerCallback; ++step) {
       if (!unassigned_versions_.empty()) {
         AssignSource(unassigned_versions_.front());
         unassigned_versions_.pop_front();
       } else if (ready_sources_.empty()) {
         break;
-      } else if (const NodeId source = *ready_sources_.begin(); !StartNextTransfer(source)) {
-        ready_sources_.erase(source);
+      } else {
+        const NodeId source = *ready_sources_.begin();
+        const size_t version_count = StartNextTransfers(source);
+        if (version_count == 0) ready_sources_.erase(source);
+        step += SubtractSaturating(version_count, 1);
       }
     }
   }
@@ -235,28 +246,52 @@ void RepairScheduler::AssignSource(VersionId id) {
   ready_sources_.insert(*best_node);
 }
 
-bool RepairScheduler::StartNextTransfer(NodeId source_node) {
+size_t RepairScheduler::StartNextTransfers(NodeId source_node) {
   Source& source = sources_[source_node];
-  if (source.queues.empty() || source.window.IsFull()) return false;
+  if (source.window.IsFull() || source.batched_count >= kMaxBatchedVersionCount) return 0;
+  const size_t max_count = GetBatchSizeLimit(source);
+  std::map<NodeId, std::vector<Transfer>> batches;  // By target.
+  std::optional<NodeId> batch_target;
+  size_t version_count = 0;
+  // A slice delays other messages about as long as the largest inline object does.
+  for (uint64_t byte_count = 0;
+       !source.queues.empty() && version_count < max_count && byte_count < kMaxInlineBytes;) {
+    const VersionId id = PopVersion(source);
+    ++version_count;
+    if (!ReassessRepair(id)) continue;
+    if (!HasUsableReplica(id, source_node) || !context_.AllowsRepair()) {
+      AssignSource(id);
+      continue;
+    }
+    const bool is_batched = max_count > 1 && CanJoinBatch(id);
+    const std::optional<NodeId> target = ChooseTarget(id, is_batched ? batch_target : std::nullopt);
+    if (!target) {
+      DeferVersion(id);
+      continue;
+    }
+    const VersionRow& row = state_.catalog().GetVersion(id);
+    const Transfer transfer{id, source_node, *target, row.size, context_.loop().GetTime()};
+    backlog_.SetActive(id, true);
+    if (!is_batched) {
+      source.window.StartTransfer(transfer.size);
+      tasks_.Spawn(RunTransfer(transfer));
+      break;
+    }
+    batch_target = target;
+    batches[*target].push_back(transfer);
+    byte_count += row.size + row.attributes->size();
+  }
+  for (auto& [target, transfers] : batches) StartBatch(std::move(transfers));
+  return version_count;
+}
+
+VersionId RepairScheduler::PopVersion(Source& source) {
   std::deque<VersionId>& queue = source.queues.begin()->second;
   const VersionId id = queue.front();
   queue.pop_front();
   --source.queued_count;
   if (queue.empty()) source.queues.erase(source.queues.begin());
-  if (!ReassessRepair(id)) return true;
-
-  const VersionRow& row = state_.catalog().GetVersion(id);
-  if (!HasUsableReplica(id, source_node) || !context_.AllowsRepair()) {
-    AssignSource(id);
-  } else if (const std::optional<NodeId> target = ChooseTarget(id)) {
-    const Transfer transfer{id, source_node, *target, row.size, context_.loop().GetTime()};
-    backlog_.SetActive(id, true);
-    source.window.StartTransfer(transfer.size);
-    tasks_.Spawn(RunTransfer(transfer));
-  } else {
-    DeferVersion(id);
-  }
-  return true;
+  return id;
 }
 
 ReplicateVersionRequest RepairScheduler::MakeRequest(const Transfer& transfer) {
@@ -298,20 +333,28 @@ Task<> RepairScheduler::RunTransfer(Transfer transfer) {
     source.spare_bytes_per_second = 0;
   }
   FinishTransfer(transfer);
-  if (!ReassessRepair(transfer.version)) co_return;
-  if (status.code() == ErrorCode::kCancelled) {
-    EnqueueVersion(transfer.version);
-  } else {
-    DeferVersion(transfer.version);
-  }
+  EndAttempt(transfer.version, status.code());
 }
 
 Task<Status> RepairScheduler::RequestReplica(Transfer transfer, ReplicateVersionRequest request) {
+  const TimePoint start_time = context_.loop().GetTime();
+  auto call = DecodeReply<LoadReport>(
+      CallTarget(transfer, ReplicateVersionRequest::kType, Encode(request)));
+  const Result<LoadReport> reply = co_await call;
+  if (reply.ok() && MovesChunks(request, transfer.target)) {
+    RecordRate(transfer, static_cast<double>(transfer.size) /
+                             ToSeconds(context_.loop().GetTime() - start_time));
+  }
+  RecordOutcome(transfer, reply.code());
+  co_return reply.status();
+}
+
+Task<Result<Bytes>> RepairScheduler::CallTarget(Transfer transfer, MessageType type,
+                                                Bytes request) {
   EventLoop& loop = context_.loop();
   const Duration timeout =
       4 * context_.GetFailureTimeout() + std::chrono::seconds(transfer.size / kMinBytesPerSecond);
-  const TimePoint start_time = loop.GetTime();
-  const TimePoint deadline = start_time + timeout;
+  const TimePoint deadline = loop.MakeDeadline(timeout);
   Target& target = targets_[transfer.target];
   const auto first_reply = target.pending_replies.emplace(target.pending_replies.end(), loop);
   target.active_bytes += transfer.size;
@@ -326,21 +369,11 @@ Task<Status> RepairScheduler::RequestReplica(Transfer transfer, ReplicateVersion
   // timeout.
   for (Duration interval = context_.GetFailureTimeout() / 2; !first_reply->IsReady();
        interval *= 2) {
-    calls.Spawn(
-        ResolveFuture(CallOrForward(context_, transfer.target, request, deadline), *first_reply));
+    calls.Spawn(ResolveFuture(
+        CallOrForwardEncoded(context_, transfer.target, type, request, deadline), *first_reply));
     co_await first_reply->Wait(loop.MakeDeadline(interval));
   }
-  const Status status = first_reply->GetValue().status();
-  if (status.ok() && MovesChunks(request, transfer.target))
-    RecordRate(transfer,
-               static_cast<double>(transfer.size) / ToSeconds(loop.GetTime() - start_time));
-  // kAlreadyExists means that the target may still find the copy on its disk. The request also
-  // fails at a healthy target if the version has retired, or an earlier leader's repair came first.
-  if (!status.ok() && status.code() != ErrorCode::kAlreadyExists &&
-      status.code() != ErrorCode::kCancelled && NeedsRepair(transfer.version)) {
-    RecordTargetFailure(transfer, status.code());
-  }
-  co_return status;
+  co_return std::move(first_reply->GetValue());
 }
 
 // A slow transfer says little by itself, because the source also serves other shards and its own
@@ -439,15 +472,30 @@ void RepairScheduler::RecordRate(const Transfer& transfer, double bytes_per_seco
   if (fast_targets.size() > kMaxFastTargetCount) fast_targets.erase(fast_targets.begin());
 }
 
-void RepairScheduler::RecordTargetFailure(const Transfer& transfer, ErrorCode code) {
+void RepairScheduler::RecordOutcome(const Transfer& transfer, ErrorCode code) {
+  // kAlreadyExists means that the target may still find the copy on its disk. The request also
+  // fails at a healthy target if the version has retired, or an earlier leader's repair came first.
+  if (code == ErrorCode::kOk || code == ErrorCode::kAlreadyExists ||
+      code == ErrorCode::kCancelled || !NeedsRepair(transfer.version)) {
+    return;
+  }
   Target& target = targets_[transfer.target];
   target.demoted_until = context_.loop().MakeDeadline(4 * context_.GetFailureTimeout());
   target.excluded_until = context_.loop().MakeDeadline(4 * context_.GetRetryDelay());
   if (code == ErrorCode::kBackpressure) backlog_.RecordRefusal(transfer.version);
 }
 
+void RepairScheduler::EndAttempt(VersionId id, ErrorCode code) {
+  backlog_.SetActive(id, false);
+  if (!ReassessRepair(id)) return;
+  if (code == ErrorCode::kCancelled) {
+    EnqueueVersion(id);
+  } else {
+    DeferVersion(id);
+  }
+}
+
 void RepairScheduler::FinishTransfer(const Transfer& transfer) {
-  backlog_.SetActive(transfer.version, false);
   Source& source = sources_[transfer.source];
   source.window.FinishTransfer(transfer.size, context_.loop().GetTime() - transfer.start_time);
   source.next_hedge_time =

@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 #include <type_traits>
+#include <vector>
 
 #include "cluster/rack_spread.h"
 #include "directory/leader_context.h"
@@ -38,6 +39,7 @@ class RepairScheduler {
     // By the number of domains that have a replica, so the least protected versions come first.
     std::map<size_t, std::deque<VersionId>> queues;
     size_t queued_count = 0;
+    size_t batched_count = 0;   // The versions of its running batches.
     TimePoint next_hedge_time;  // Postponed by each transfer that ends, and by each hedge.
     Duration hedge_backoff{};
     TimePoint backoff_end_time;
@@ -53,7 +55,7 @@ class RepairScheduler {
     TimePoint demoted_until;
     TimePoint excluded_until;  // Set when a request fails.
     TimePoint slow_until;      // Set when another target was faster.
-    std::list<Future<Result<LoadReport>>> pending_replies;
+    std::list<Future<Result<Bytes>>> pending_replies;
   };
 
   struct Transfer {
@@ -72,7 +74,8 @@ class RepairScheduler {
   DomainList ListProtectingDomains(VersionId id) const;
   bool CanAddProtection(NodeId node, const DomainList& covered_domains) const;
   bool IsUsableTarget(NodeId node, const DomainList& covered_domains) const;
-  std::optional<NodeId> ChooseTarget(VersionId id);
+  // Takes `batch_target` instead of a random node if it is suitable.
+  std::optional<NodeId> ChooseTarget(VersionId id, std::optional<NodeId> batch_target = {});
   std::optional<NodeId> TakeFastTarget(const Transfer& transfer);
   RackSpread::RackList ListAvoidedRacks(VersionId id);
   uint64_t EstimateTargetLoad(NodeId node, uint64_t size);
@@ -81,19 +84,31 @@ class RepairScheduler {
 
   Task<> DispatchRepairs();
   void AssignSource(VersionId id);
-  // Returns false if the source has an empty queue or a full window.
-  bool StartNextTransfer(NodeId source_node);
+  // Starts one transfer, or the batches of one slice of the queue. Returns the number of versions
+  // that it took, which is 0 if the source has an empty queue or a full window.
+  size_t StartNextTransfers(NodeId source_node);
+  static VersionId PopVersion(Source& source);
   ReplicateVersionRequest MakeRequest(const Transfer& transfer);
   Task<> RunTransfer(Transfer transfer);
-  // Fails with kCancelled if the target becomes unresponsive.
   Task<Status> RequestReplica(Transfer transfer, ReplicateVersionRequest request);
+  // Fails with kCancelled if the target becomes unresponsive.
+  Task<Result<Bytes>> CallTarget(Transfer transfer, MessageType type, Bytes request);
+
+  static size_t GetBatchSizeLimit(const Source& source);
+  bool CanJoinBatch(VersionId id) const;
+  // `transfers` have one source and one target.
+  void StartBatch(std::vector<Transfer> transfers);
+  Task<> RunBatch(Transfer batch, std::vector<Transfer> transfers, Bytes request);
+
   Task<> MonitorSource(NodeId source_node);
   Task<> HedgeSlowTransfer(Transfer transfer, RepairRace& race);
   bool IsSlow(const Transfer& transfer, std::optional<double> remaining_seconds) const;
   Duration GetHedgeInterval() const { return context_.GetFailureTimeout() / 8; }
   void FinishTransfer(const Transfer& transfer);
   void RecordRate(const Transfer& transfer, double bytes_per_second);
-  void RecordTargetFailure(const Transfer& transfer, ErrorCode code);
+  void RecordOutcome(const Transfer& transfer, ErrorCode code);
+  // Repeats the version's repair if it still needs one.
+  void EndAttempt(VersionId id, ErrorCode code);
 
   void DeferVersion(VersionId id);
   Task<> RetryDeferredVersions();

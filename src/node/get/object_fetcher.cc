@@ -45,7 +45,8 @@ ObjectFetcher::ObjectFetcher(Rpc& rpc, ClusterView& view, Store& store, BulkTran
 
 Task<ObjectFetcher::CopyResult> ObjectFetcher::Fetch(VersionRecord record, CopyPurpose purpose,
                                                      TimePoint admission_deadline,
-                                                     TimePoint overdue_time) {
+                                                     TimePoint overdue_time,
+                                                     std::optional<Bytes> inline_data) {
   const ObjectId object = record.object.id;
   while (true) {
     if (auto copy = store_.FindCopy(object); copy && copy->GetChecksum() == record.checksum) {
@@ -56,7 +57,8 @@ Task<ObjectFetcher::CopyResult> ObjectFetcher::Fetch(VersionRecord record, CopyP
     if (is_initiator) {
       fetch = std::make_shared<SharedFetch>(*this, object);
       fetches_[object] = fetch;
-      fetch->task.Spawn(ResolveFuture(FetchCopy(record, purpose, admission_deadline, overdue_time),
+      fetch->task.Spawn(ResolveFuture(FetchCopy(record, purpose, admission_deadline, overdue_time,
+                                                std::exchange(inline_data, {})),
                                       fetch->result));
       if (purpose == CopyPurpose::kRead && record.object.size >= kMinRelayedBytes) {
         relayed_fetches_.Spawn(KeepUntilFinished(fetch));
@@ -71,7 +73,8 @@ Task<ObjectFetcher::CopyResult> ObjectFetcher::Fetch(VersionRecord record, CopyP
 
 Task<ObjectFetcher::CopyResult> ObjectFetcher::FetchCopy(VersionRecord record, CopyPurpose purpose,
                                                          TimePoint admission_deadline,
-                                                         TimePoint overdue_time) {
+                                                         TimePoint overdue_time,
+                                                         std::optional<Bytes> inline_data) {
   const ObjectDescriptor& object = record.object;
   if (store_.FindCopy(object.id)) {
     // This node was a target of the put, which committed without it. The coordinator may have
@@ -82,9 +85,12 @@ Task<ObjectFetcher::CopyResult> ObjectFetcher::FetchCopy(VersionRecord record, C
   CopyResult copy = store_.FindCopy(object.id);
   if (*copy && (*copy)->GetChecksum() == record.checksum) co_return copy;
   if (object.IsInline()) {
-    Result<Bytes> data = co_await ReadRemoteInline(record);
-    ROSTRUM_CO_RETURN_IF_ERROR(data);
-    co_return co_await store_.CreateInlineCopy(object, std::move(*data), purpose,
+    if (!inline_data) {
+      Result<Bytes> data = co_await ReadRemoteInline(record);
+      ROSTRUM_CO_RETURN_IF_ERROR(data);
+      inline_data = std::move(*data);
+    }
+    co_return co_await store_.CreateInlineCopy(object, std::move(*inline_data), purpose,
                                                admission_deadline);
   }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/future.h"
@@ -29,10 +30,12 @@ class ObjectFetcher {
   // Returns the complete local copy, whose checksum matches `record`. An existing copy keeps its
   // purpose. Fails with kBackpressure if the store has no capacity by `admission_deadline`, and
   // with kUnavailable once every holder in `record` has failed. From `overdue_time`, the transfer
-  // of a replica is TrafficClass::kOverdue.
+  // of a replica is TrafficClass::kOverdue. `inline_data`, which must match `record`, replaces the
+  // read from a holder.
   Task<Result<std::shared_ptr<Copy>>> Fetch(VersionRecord record, CopyPurpose purpose,
                                             TimePoint admission_deadline,
-                                            TimePoint overdue_time = kNoDeadline);
+                                            TimePoint overdue_time = kNoDeadline,
+                                            std::optional<Bytes> inline_data = std::nullopt);
 
   // For a client that downloads over TCP. If the version has more readers than holders, tries to
   // fetch it, so that the client can use this node's copy and leave the holders to the relays.
@@ -62,7 +65,8 @@ class ObjectFetcher {
   std::vector<NodeId> ListSources(const VersionRecord& record, uint64_t rotation) const;
   static Task<> KeepUntilFinished(std::shared_ptr<SharedFetch> fetch);
   Task<CopyResult> FetchCopy(VersionRecord record, CopyPurpose purpose,
-                             TimePoint admission_deadline, TimePoint overdue_time);
+                             TimePoint admission_deadline, TimePoint overdue_time,
+                             std::optional<Bytes> inline_data);
   Task<Status> FetchChunks(const std::shared_ptr<Copy>& copy, const VersionRecord& record,
                            CopyPurpose purpose, TimePoint overdue_time);
   Task<Status> FetchInBackground(std::shared_ptr<Copy> copy, std::vector<NodeId> holders,

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "base/scope_exit.h"
 #include "node/replica/capacity_accountant.h"
+#include "node/replica/inline_batch_reader.h"
 #include "node/replica/replica_dropper.h"
 #include "node/replica/replica_flusher.h"
 #include "node/replica/replica_overflow.h"
@@ -38,7 +39,10 @@ class ReplicaService final : public ReplicaHolder {
                   inline_counters),
         flusher_(rpc, view, store, claims_),
         dropper_(rpc, view, store, claims_, offerer_),
+        batch_reader_(rpc, view, store, inline_counters,
+                      std::bind_front(&ReplicaService::HandleReadInline, this)),
         handlers_(rpc.dispatcher()) {
+    handlers_.Register(this, &ReplicaService::HandleReplicateBatch);
     handlers_.Register(this, &ReplicaService::HandleReplicateVersion);
     handlers_.Register(this, &ReplicaService::HandleGetRepairProgress);
     handlers_.Register(this, &ReplicaService::HandleCancelRepair);
@@ -121,6 +125,28 @@ class ReplicaService final : public ReplicaHolder {
   }
 
   Task<Result<LoadReport>> HandleReplicateVersion(ReplicateVersionRequest request) {
+    auto replication = ReplicateVersion(request, std::nullopt);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await replication);
+    co_return store_.GetLoad();
+  }
+
+  Task<Result<std::vector<Status>>> HandleReplicateBatch(ReplicateBatchRequest batch) {
+    // A node that is still scanning its disk may find the copies there.
+    if (store_.GetDiskMonitor().failure().ok())
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await verifier_.AwaitRecovery());
+    Result<InlineBatchReader::Contents> contents = co_await batch_reader_.ReadFromSource(batch);
+    ROSTRUM_CO_RETURN_IF_ERROR(contents);
+    std::vector<Task<Status>> replications;
+    replications.reserve(batch.requests.size());
+    for (size_t index = 0; index < batch.requests.size(); ++index)
+      replications.push_back(
+          ReplicateVersion(batch.requests[index], std::move((*contents)[index])));
+    auto all_replications = RunAll(loop_, std::move(replications));
+    co_return co_await all_replications;
+  }
+
+  Task<Status> ReplicateVersion(const ReplicateVersionRequest& request,
+                                std::optional<Bytes> inline_data) {
     ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(request.record.object));
     // The shard can learn of this node's incarnation first. After a refusal it would not ask again
     // before puts have arrived.
@@ -134,18 +160,21 @@ class ReplicaService final : public ReplicaHolder {
       ROSTRUM_CO_RETURN_IF_ERROR(store_.GetDiskMonitor().failure());
     }
     ROSTRUM_CO_RETURN_IF_ERROR(co_await verifier_.AwaitRecovery());
-    const ReplicaRelocator::Attempt attempt = [&] { return CopyAndOfferVersion(request); };
+    const ReplicaRelocator::Attempt attempt = [&] {
+      return CopyAndOfferVersion(request, inline_data);
+    };
     const CopyOptions options = accountant_.GetCopyOptions(request);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await relocator_.RunRepair(request, options, attempt));
     accountant_.RecordReplica(request);
-    co_return store_.GetLoad();
+    co_return Status();
   }
 
   CopyPurpose GetPurpose(const ReplicateVersionRequest& request) const {
     return accountant_.GetCopyOptions(request).purpose;
   }
 
-  Task<Status> CopyAndOfferVersion(const ReplicateVersionRequest& request) {
+  Task<Status> CopyAndOfferVersion(const ReplicateVersionRequest& request,
+                                   const std::optional<Bytes>& inline_data) {
     const ObjectId object = request.record.object.id;
     if (claims_.Find(object) == nullptr) {
       ROSTRUM_CO_RETURN_IF_ERROR(claims_.CheckAcceptsReplicas());
@@ -154,7 +183,7 @@ class ReplicaService final : public ReplicaHolder {
     // The reference keeps the file until the shard has decided on the replacement.
     const CopyResult quarantined_copy = DetachQuarantinedCopy(object);
     ROSTRUM_CO_RETURN_IF_ERROR(quarantined_copy);
-    const CopyResult copy = co_await FetchUnlessCancelled(request);
+    const CopyResult copy = co_await FetchUnlessCancelled(request, inline_data);
     if (copy.code() == ErrorCode::kCancelled) cleanups_.Spawn(RemoveUnclaimedCopy(object));
     ROSTRUM_CO_RETURN_IF_ERROR(copy);
     ROSTRUM_CO_RETURN_IF_ERROR(store_.RetainCopy(**copy, GetPurpose(request)));
@@ -200,15 +229,16 @@ class ReplicaService final : public ReplicaHolder {
     }
   }
 
-  Task<CopyResult> FetchUnlessCancelled(const ReplicateVersionRequest& request) {
+  Task<CopyResult> FetchUnlessCancelled(const ReplicateVersionRequest& request,
+                                        const std::optional<Bytes>& inline_data) {
     const TimePoint overdue_time =
         request.time_until_overdue ? loop_.MakeDeadline(*request.time_until_overdue) : kNoDeadline;
     const auto entry = fetch_results_.emplace(request.record.object.id, Future<CopyResult>(loop_));
     const ScopeExit remove_entry([&] { fetch_results_.erase(entry); });
     TaskGroup fetch;
-    fetch.Spawn(ResolveFuture(
-        fetcher_.Fetch(request.record, GetPurpose(request), loop_.GetTime(), overdue_time),
-        entry->second));
+    fetch.Spawn(ResolveFuture(fetcher_.Fetch(request.record, GetPurpose(request), loop_.GetTime(),
+                                             overdue_time, inline_data),
+                              entry->second));
     co_return co_await AwaitValue(entry->second);
   }
 
@@ -281,6 +311,7 @@ class ReplicaService final : public ReplicaHolder {
   ReplicaReceiver receiver_;
   ReplicaFlusher flusher_;
   ReplicaDropper dropper_;
+  InlineBatchReader batch_reader_;
   TaskGroup cleanups_;
   RpcHandlers handlers_;
 };

@@ -14,7 +14,7 @@
 #include "cluster/leader_client.h"
 #include "directory/directory_service.h"
 #include "protocol/directory_messages.h"
-#include "protocol/replica_messages.h"
+#include "protocol/repair_batch_messages.h"
 #include "support/simulated_network.h"
 #include "support/simulated_storage.h"
 
@@ -27,6 +27,7 @@ class FakeHolder {
     handlers_.Register(this, &FakeHolder::DropReplicas);
     handlers_.Register(this, &FakeHolder::ProbeCopies);
     handlers_.Register(this, &FakeHolder::ReplicateVersion);
+    handlers_.Register(this, &FakeHolder::ReplicateBatch);
   }
 
   ReplicaClaim ClaimCopy(ObjectId object) {
@@ -44,6 +45,7 @@ class FakeHolder {
   std::vector<std::pair<TimePoint, VersionRecord>> replication_requests;
   Duration transfer_time = std::chrono::milliseconds(10);
   std::map<Version, TimePoint> overdue_times;
+  std::vector<size_t> batch_sizes;
   bool is_full = false;
 
  private:
@@ -74,6 +76,20 @@ class FakeHolder {
     if (decisions->front()) co_return LoadReport{};
     copies.erase(request.record.object.id);
     co_return Status(ErrorCode::kNotFound, "the shard did not accept the replica");
+  }
+
+  Task<Result<std::vector<Status>>> ReplicateBatch(ReplicateBatchRequest batch) {
+    batch_sizes.push_back(batch.requests.size());
+    std::vector<Task<Result<LoadReport>>> tasks;
+    tasks.reserve(batch.requests.size());
+    for (const ReplicateVersionRequest& request : batch.requests)
+      tasks.push_back(ReplicateVersion(request));
+    auto all_tasks = RunAll(loop_, std::move(tasks));
+    const std::vector<Result<LoadReport>> replies = co_await all_tasks;
+    std::vector<Status> statuses(replies.size());
+    std::ranges::transform(replies, statuses.begin(),
+                           [](const auto& reply) { return reply.status(); });
+    co_return statuses;
   }
 
   EventLoop& loop_;

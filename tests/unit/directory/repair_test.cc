@@ -1,6 +1,8 @@
 // Repair scheduling and loss detection on the leader of a shard.
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "protocol/admission_messages.h"
 #include "unit/directory/directory_cluster.h"
 
@@ -151,6 +153,72 @@ TEST_F(RepairTest, RetiredVersionDoesNotExcludeItsTarget) {
     ASSERT_TRUE(loop_.RunUntil([&] { return ListRepairedVersions().size() > version + 2; },
                                milliseconds(50)));
   }
+}
+
+class BatchedRepairTest : public RepairTest {
+ protected:
+  static constexpr size_t kVersionCount = 3000;
+
+  void PutSmallVersions(const std::vector<uint64_t>& nodes, uint64_t size = 100) {
+    for (size_t index = 0; index < kVersionCount; ++index) PutVersion("s/a", nodes, size);
+  }
+  std::vector<size_t> ListBatchSizes() const {
+    std::vector<size_t> sizes;
+    for (const auto& [node, process] : processes_)
+      std::ranges::copy(process->holder.batch_sizes, std::back_inserter(sizes));
+    return sizes;
+  }
+};
+
+TEST_F(BatchedRepairTest, SmallObjectsShareRequestsAndSpreadOverTargets) {
+  PutSmallVersions({5, 6});
+  KillNode(5);
+  loop_.RunFor(seconds(1));
+  EXPECT_EQ(CountUnderProtected(), 0);
+  EXPECT_EQ(ListRepairedVersions().size(), kVersionCount);
+  const std::vector<size_t> sizes = ListBatchSizes();
+  EXPECT_LT(sizes.size(), kVersionCount / 20);
+  EXPECT_GT(std::reduce(sizes.begin(), sizes.end()), kVersionCount - 32);
+  for (const uint64_t node : {1, 3, 4, 7, 8, 9, 11, 12})
+    EXPECT_THAT(GetHolder(node).copies.size(), testing::AllOf(testing::Gt(0), testing::Lt(1000)));
+}
+
+TEST_F(BatchedRepairTest, BatchHasAboutTheBytesOfOneInlineObject) {
+  PutSmallVersions({5, 6}, kMaxInlineBytes / 4);
+  KillNode(5);
+  loop_.RunFor(seconds(2));
+  EXPECT_EQ(CountUnderProtected(), 0);
+  EXPECT_EQ(std::ranges::max(ListBatchSizes()), 4);
+}
+
+TEST_F(BatchedRepairTest, EachVersionOfASliceGetsATargetInAnotherDomain) {
+  map_.streams["s"].options.tolerated_failures = 2;
+  PublishMap();
+  for (size_t index = 0; index < kVersionCount; ++index) PutVersion("s/a", {5, 6, 7 + index % 2});
+  KillNode(5);
+  loop_.RunFor(seconds(1));
+  EXPECT_EQ(CountUnderProtected(), 0);
+  EXPECT_EQ(ListRepairedVersions().size(), kVersionCount);
+}
+
+TEST_F(BatchedRepairTest, ContinuesThroughFullAndFailedTargets) {
+  PutSmallVersions({5, 6});
+  GetHolder(7).transfer_time = std::chrono::hours(1);
+  GetHolder(8).is_full = true;
+  KillNode(5);
+  ASSERT_TRUE(loop_.RunUntil([&] { return !GetHolder(7).batch_sizes.empty(); }, seconds(1)));
+  KillNode(7);
+  loop_.RunFor(seconds(2));
+  EXPECT_EQ(CountUnderProtected(), 0);
+}
+
+TEST_F(BatchedRepairTest, DrainMovesEveryReplica) {
+  PutSmallVersions({5, 6});
+  SetNodeState(5, NodeState::kDraining);
+  loop_.RunFor(seconds(2));
+  EXPECT_THAT(GetShardStatus().draining_replica_counts, IsEmpty());
+  EXPECT_THAT(GetHolder(5).copies, IsEmpty());
+  EXPECT_LT(ListBatchSizes().size(), kVersionCount / 10);
 }
 
 TEST_F(RepairTest, StatusFindsAVersionOnSilentNodesAfterSeveralSteps) {

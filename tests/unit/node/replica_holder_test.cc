@@ -1,3 +1,4 @@
+#include "protocol/repair_batch_messages.h"
 #include "replica_fixture.h"
 
 namespace rostrum {
@@ -198,6 +199,64 @@ TEST_F(ReplicaHolderTest, RepairPromotesAnIntactCacheCopyAndReplacesACorruptOne)
     EXPECT_TRUE(*loop_.RunTask(ReadAllChunks(loop_, FindCopy(node, large_))) ==
                 MakeTestContents(large_));
   }
+}
+
+class ReplicateBatchTest : public ReplicaHolderTest {
+ protected:
+  static constexpr uint64_t kObjectCount = 20;
+
+  ReplicateBatchTest() {
+    for (uint64_t number = 1; number <= kObjectCount; ++number) {
+      batch_.requests.push_back(
+          {.record = CommitVersion(kFirst, MakeTestObject(number, 100 * (number - 1)))});
+    }
+  }
+
+  const ObjectDescriptor& GetObject(size_t index) { return batch_.requests[index].record.object; }
+  std::vector<size_t> ListFailedIndexes() {
+    const Result<std::vector<Status>> statuses = Call(kSecond, batch_);
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < kObjectCount; ++index) {
+      if (!statuses.ok() || !statuses->at(index).ok()) {
+        indexes.push_back(index);
+        EXPECT_EQ(FindCopy(kSecond, GetObject(index)), nullptr);
+      } else {
+        EXPECT_EQ(*Call(kSecond, ReadInlineRequest{GetObject(index).id}),
+                  MakeTestContents(GetObject(index)));
+      }
+    }
+    return indexes;
+  }
+
+  ReplicateBatchRequest batch_{kFirst};
+};
+
+TEST_F(ReplicateBatchTest, TakesOneOfferAndItsRepeatMovesNoBytes) {
+  EXPECT_THAT(ListFailedIndexes(), testing::IsEmpty());
+  EXPECT_EQ(offer_request_count_, 1);
+  EXPECT_THAT(ListFailedIndexes(), testing::IsEmpty());
+  EXPECT_EQ(GetProcess(kFirst).inline_counters.sent_bytes, 50 * kObjectCount * (kObjectCount - 1));
+}
+
+TEST_F(ReplicateBatchTest, CorruptOrRetiredObjectFailsAlone) {
+  FindCopy(kFirst, GetObject(3))->PinMemory()->GetChunk(0)[0] ^= std::byte{1};
+  records_.erase(batch_.requests[7].record.version);
+  EXPECT_THAT(ListFailedIndexes(), testing::ElementsAre(3, 7));
+  loop_.RunFor(seconds(1));
+  EXPECT_THAT(bad_replicas_, testing::ElementsAre(batch_.requests[3].record.replicas[0]));
+}
+
+TEST_F(ReplicateBatchTest, OtherHolderReplacesASilentSource) {
+  for (ReplicateVersionRequest& request : batch_.requests)
+    request.record.replicas.push_back({kThird});
+  batch_.source = kThird;
+  network_.IsolateNode(kThird);
+  EXPECT_THAT(ListFailedIndexes(), testing::IsEmpty());
+}
+
+TEST_F(ReplicateBatchTest, OversizedBatchIsRefused) {
+  batch_.requests.resize(kMaxRepairBatchSize + 1);
+  EXPECT_EQ(Call(kSecond, batch_).code(), ErrorCode::kInvalidArgument);
 }
 
 TEST_F(ReplicaHolderTest, RepairOfARetiredVersionLeavesNoCopy) {
