@@ -56,7 +56,7 @@ void FrameConnection::SendFrame(uint32_t type_id, uint64_t call_id, ByteView pay
     loop_.ScheduleFlush(is_server_ ? FlushStage::kReplies : FlushStage::kRequests,
                         std::move(write_queue));
   }
-  const FrameHeader header{static_cast<uint32_t>(payload.size()), type_id, call_id};
+  const FrameHeader header = MakeFrameHeader(type_id, call_id, payload);
   for (const ByteView part : {ViewBytes(header), payload}) {
     output_.insert(output_.end(), part.begin(), part.end());
   }

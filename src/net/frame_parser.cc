@@ -30,13 +30,11 @@ Status FrameParser::Parse(ByteView input, const FrameCallback& on_frame) {
       partial_frame_.insert(partial_frame_.end(), frame.begin(), frame.end());
       frame = partial_frame_;
     }
+    if (frame.size() < sizeof(FrameHeader)) break;
     const FrameHeader header = PeekHeader(frame);
-    if (header.payload_size > kMaxFramePayloadBytes) {
-      return MakeError(ErrorCode::kCorruption,
-                       "frame payload_size {} exceeds the limit of {} bytes", header.payload_size,
-                       kMaxFramePayloadBytes);
-    }
+    ROSTRUM_RETURN_IF_ERROR(ValidateFrameHeader(header));
     if (frame.size() == GetFrameSize(header)) {
+      ROSTRUM_RETURN_IF_ERROR(VerifyFramePayload(header, frame.subspan(sizeof(header))));
       on_frame(header, frame.subspan(sizeof(header)));
       partial_frame_ = Bytes();
     }

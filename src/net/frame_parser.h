@@ -14,7 +14,7 @@ class FrameParser {
   // `payload` is valid during the call.
   using FrameCallback = std::function<void(const FrameHeader& header, ByteView payload)>;
 
-  // Fails with kCorruption at a header that exceeds kMaxFramePayloadBytes, which ends the stream.
+  // Fails with kCorruption at a damaged or oversized frame, which ends the stream.
   Status Parse(ByteView input, const FrameCallback& on_frame);
 
  private:

@@ -11,6 +11,7 @@ import struct
 import pytest
 
 import rostrum
+from checksums import compute_crc64
 
 pytestmark = pytest.mark.tmpfs
 
@@ -43,8 +44,14 @@ def token(shared_cluster):
     return bytes.fromhex((shared_cluster.space / "token").read_text())
 
 
-def make_client_hello(plane, format_version=2):
+def make_client_hello(plane, format_version=3):
     return struct.pack("<4sIQB7x24s", b"RSTM", format_version, 0, plane, bytes(24))
+
+
+def make_frame(type_id, call_id, payload=b"", payload_size=None):
+    payload_size = len(payload) if payload_size is None else payload_size
+    fields = struct.pack("<IIQI", payload_size, type_id, call_id, compute_crc64(payload) % 2**32)
+    return fields + struct.pack("<I", compute_crc64(fields) % 2**32) + payload
 
 
 def exchange_hellos(connection, token, plane):
@@ -91,7 +98,7 @@ def test_relayed_handshake_of_a_starting_node_yields_no_proof(start_cluster):
 
 
 def test_correct_proof_is_accepted_and_cannot_be_replayed(open_socket, token):
-    unknown_request = struct.pack("<IIQ", 0, 12345, 7)
+    unknown_request = make_frame(12345, 7)
     first, second = open_socket(), open_socket()
     proof = exchange_hellos(first, token, plane=2)
     first.sendall(proof + unknown_request)
@@ -144,9 +151,19 @@ def test_stalled_handshakes_expire_and_block_no_client(open_socket):
 def test_oversized_length(open_socket, token, plane, size):
     connection = open_socket()
     write_chunk_header = struct.pack("<HHI32x", 3, 0, size)
-    header = write_chunk_header if plane == BULK_PLANE else struct.pack("<IIQ", size, 1, 1)
+    header = write_chunk_header if plane == BULK_PLANE else make_frame(1, 1, payload_size=size)
     connection.sendall(exchange_hellos(connection, token, plane) + header)
     assert len(read_until_closed(connection)) < 4096
+
+
+@pytest.mark.parametrize("plane", FRAMED_PLANES)
+@pytest.mark.parametrize("byte_index", [1, 8, 24], ids=["payload_size", "call_id", "payload"])
+def test_damaged_frame_is_not_answered(open_socket, token, plane, byte_index):
+    frame = bytearray(make_frame(12345, 7, b"payload"))
+    frame[byte_index] ^= 1
+    connection = open_socket()
+    connection.sendall(exchange_hellos(connection, token, plane) + frame)
+    assert read_until_closed(connection) == b""
 
 
 @pytest.mark.parametrize("plane", [*FRAMED_PLANES, BULK_PLANE])
@@ -156,4 +173,7 @@ def test_garbage_and_incomplete_frames_after_the_handshake(open_socket, token, p
         connection = open_socket()
         # Mostly zeros, so that many lengths and types pass the first checks.
         garbage = bytes(generator.choices([0, 1, 2, 3, 4, 255], [12, 1, 1, 1, 1, 1], k=200))
+        if plane != BULK_PLANE:
+            size, type_id, call_id = struct.unpack_from("<IIQ", garbage)
+            garbage = make_frame(type_id, call_id, garbage[16:][:size], size) + garbage[16:][size:]
         connection.sendall(exchange_hellos(connection, token, plane) + garbage)

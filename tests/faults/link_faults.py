@@ -25,6 +25,23 @@ def drop_packets(node, loss_percent, port_fields):
     run_program("nft", "delete", "table", "ip", "loss")
 
 
+@contextlib.contextmanager
+def damage_packets(generator):
+    """Overwrite one byte of a few packets. The virtual adapters do not verify TCP's checksum."""
+    rules = ""
+    # The first offsets are in frame headers. Only large packets have the last.
+    for offsets, period in [(range(32, 64), 6000), (range(64, 200), 3000), (range(200, 230), 300)]:
+        offset = generator.choice(offsets)
+        rules += (
+            f"meta l4proto tcp meta length gt {offset + 30} numgen random mod {period} == 0 "
+            f"@th,{8 * offset},8 set {generator.randrange(256)};"
+        )
+    chain = f"chain forward {{ type filter hook forward priority 0; {rules} }}"
+    run_program("nft", "-f", "-", input=f"table ip damage {{\n{chain}\n}}\n")
+    yield
+    run_program("nft", "delete", "table", "ip", "damage")
+
+
 def choose_node(generator, run):
     """Return the node of a worker, a shard's leader or any node."""
     nodes = run.cluster.nodes
@@ -62,6 +79,13 @@ def run_lossy_link_round(generator, run, network):
     run.inject_fault("partition", [node])
     fields = generator.choice([["iifname"], ["oifname"], ["iifname", "oifname"]])
     with drop_packets(node, generator.choice([2, 10, 30]), fields):
+        wait_for_detection(generator)
+    end_round(run, network)
+
+
+def run_damaged_packet_round(generator, run, network):
+    run.record_stop("damaged_packets", run.cluster.nodes)
+    with damage_packets(generator):
         wait_for_detection(generator)
     end_round(run, network)
 

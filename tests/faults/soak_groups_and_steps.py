@@ -15,6 +15,7 @@ ROUNDS = {
     "nodes": [run_tolerated_round],
     "assigners": [link_faults.run_assigner_round],
     "links": [link_faults.run_slow_link_round, link_faults.run_lossy_link_round],
+    "damage": [link_faults.run_damaged_packet_round],
     "relays": [link_faults.run_failing_relay_round],
     "adapters": [link_faults.run_adapter_round],
 }

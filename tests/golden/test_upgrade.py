@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 import rostrum
+from checksums import compute_crc64
 from golden_space import (
     COPY_ADDRESS,
     GOLDEN_PATHS,
@@ -65,15 +66,6 @@ def check_runs_and_event_sequences(client):
 
 def read_files(directory):
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
-
-
-def compute_crc64(data):
-    crc = 2**64 - 1
-    for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ 0xC96C5795D7870F42 * (crc & 1)
-    return crc ^ 2**64 - 1
 
 
 def test_a_space_resumes_whole_and_takes_new_versions(stopped_cluster):

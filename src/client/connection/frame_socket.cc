@@ -14,13 +14,13 @@ namespace rostrum::client {
 
 void FrameSocket::QueueFrame(uint32_t type_id, uint64_t call_id, ByteView payload,
                              FileDescriptor attachment) {
-  const FrameHeader header{static_cast<uint32_t>(payload.size()), type_id, call_id};
-  const ByteView header_bytes = ViewBytes(header);
-  const size_t required_size = output_.size() + header_bytes.size() + payload.size();
+  const size_t required_size = output_.size() + sizeof(FrameHeader) + payload.size();
   if (required_size > output_.capacity())
     output_.reserve(std::max(required_size, 2 * output_.size()));
   if (attachment.IsOpen())
     attachments_.push_back({total_sent_size_ + output_.size() - sent_size_, std::move(attachment)});
+  const FrameHeader header = MakeFrameHeader(type_id, call_id, payload);
+  const ByteView header_bytes = ViewBytes(header);
   output_.insert(output_.end(), header_bytes.begin(), header_bytes.end());
   output_.insert(output_.end(), payload.begin(), payload.end());
 }

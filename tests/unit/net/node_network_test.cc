@@ -107,7 +107,7 @@ bool IsClosedWithoutReply(const FileDescriptor& socket) {
 
 Result<std::string> CallEchoOnSocket(const FileDescriptor& socket) {
   Bytes payload = Encode(EchoRequest{"text"});
-  FrameHeader header{static_cast<uint32_t>(payload.size()), EchoRequest::kType.id, 1};
+  FrameHeader header = MakeFrameHeader(EchoRequest::kType.id, 1, payload);
   ROSTRUM_RETURN_IF_ERROR(SendBlocking(socket, {ViewBytes(header), payload}, CheckStall));
   ROSTRUM_RETURN_IF_ERROR(ReceiveBlocking(socket, ViewMutableBytes(header), CheckStall));
   payload.resize(header.payload_size);
@@ -220,7 +220,7 @@ TEST_F(NodeNetworkTest, ServerRejectsItsOwnProof) {
 TEST_F(NodeNetworkTest, ServerReportsItsFormatVersionToAnotherVersion) {
   const FileDescriptor socket = ConnectWithoutHandshake();
   HandshakePreamble preamble{.format_version = kWireFormatVersion + 1};
-  EXPECT_THAT(CheckPreamble(ViewBytes(preamble)).message(), testing::HasSubstr("version 2"));
+  EXPECT_THAT(CheckPreamble(ViewBytes(preamble)).message(), testing::HasSubstr("uses version 3"));
   SendBytes(socket, ViewBytes(preamble));
   ASSERT_TRUE(ReceiveBlocking(socket, ViewMutableBytes(preamble), CheckStall).ok());
   EXPECT_EQ(preamble.format_version, kWireFormatVersion);
@@ -234,7 +234,7 @@ TEST_F(NodeNetworkTest, BadConnectionsAreClosedAndAffectNoOther) {
   EXPECT_TRUE(IsClosedWithoutReply(garbage));
   const auto oversized =
       ConnectTcp(server_->GetContact(), Plane::kData, kTestToken, MakeTestDeadline());
-  SendBytes(*oversized, ViewBytes(FrameHeader{.payload_size = kMaxFramePayloadBytes + 1}));
+  SendBytes(*oversized, ViewBytes(MakeFrameHeader(1, 1, Bytes(kMaxFramePayloadBytes + 1))));
   EXPECT_TRUE(IsClosedWithoutReply(*oversized));
   EXPECT_EQ(*client_.CallEcho(server_id_), "text");
   EXPECT_TRUE(IsClosedWithoutReply(stalled));
