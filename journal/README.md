@@ -86,6 +86,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Which replicas leave RAM](spill-victims.md)
 - [Pacing spill so that commits stay fast](spill-pacing.md)
 - [Where puts lose time during a stall](spill-put-latency.md)
+- [Logs in RAM, and spill on a shared filesystem](spill-directory.md)
 - [Reading a backlog back](read-back.md)
 - [Overflow to idle nodes](overflow.md)
 - [Admission that lets a full space drain](admission.md)

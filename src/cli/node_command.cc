@@ -18,6 +18,7 @@
 #include "launch/startup_monitor.h"
 #include "node/node_directory.h"
 #include "node/node_log.h"
+#include "store/shared_directory.h"
 
 namespace rostrum {
 namespace {
@@ -66,9 +67,11 @@ Result<NodeOptions> ResolveOptions(const CLI::App& command, const NodeArguments&
   ROSTRUM_RETURN_IF_ERROR(data_directory);
   options.data_directory = *data_directory;
   if (command.count("--ram") == 0) options.ram_bytes = GetDefaultRamBytes();
-  if (command.count("--disk") == 0) {
-    options.disk_bytes = GetDefaultDiskBytes(space.GetNodeDirectory(*data_directory, options.name));
-  }
+  if (options.spill_directory.empty()) options.spill_directory = space.settings().spill_directory;
+  const auto spill_root = PrepareSpillDirectory(options.spill_directory, *data_directory);
+  ROSTRUM_RETURN_IF_ERROR(spill_root);
+  if (command.count("--disk") == 0)
+    options.disk_bytes = GetDefaultDiskBytes(space.GetNodeDirectory(*spill_root, options.name));
   return options;
 }
 
@@ -76,6 +79,8 @@ Result<NodeOptions> ResolveOptions(const CLI::App& command, const NodeArguments&
 Status RunRecordedNode(const SpaceDirectory& space, NodeOptions options, bool is_slurm_task) {
   ProcessRecord record =
       MakeProcessRecord(options.name, space.GetNodeDirectory(options.data_directory, options.name));
+  if (!options.spill_directory.empty())
+    record.shared_directory = space.GetNodeDirectory(options.spill_directory, options.name);
   if (!options.join_endpoints.empty()) record.min_member_count = 2;
   if (const Result<ProcessRecord> previous = ReadProcessRecord(space.path(), options.name);
       previous.ok()) {
@@ -118,6 +123,12 @@ Status RunInForeground(const CLI::App& command, const NodeArguments& arguments,
   ROSTRUM_RETURN_IF_ERROR(lock);
   std::ignore =
       lock->Release();  // A hung disk operation can outlast RunNode, so only the exit unlocks.
+  if (!options->spill_directory.empty()) {
+    lock = LockSharedDirectory(space.GetNodeDirectory(options->spill_directory, name),
+                               kPredecessorExitTimeout);
+    ROSTRUM_RETURN_IF_ERROR(lock);
+    std::ignore = lock->Release();
+  }
   if (arguments.log_to_space)
     ROSTRUM_RETURN_IF_ERROR(OpenNodeLogFile(GetLogPath(space.path(), name)));
   return RunRecordedNode(space, *options, arguments.is_slurm_task);
@@ -171,6 +182,7 @@ void AddNodeCommand(CLI::App& app) {
                      "Unique node name (default: the host name)");
   command.add_option("--rack", arguments->options.rack, "Rack label");
   AddSharedNodeOptions(command, arguments->options);
+  AddSpillDirectoryOption(command, arguments->options.spill_directory);
   command
       .add_option("--join", arguments->join_addresses,
                   "Nodes to contact if the space directory is not shared")

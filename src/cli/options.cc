@@ -1,5 +1,6 @@
 #include "cli/options.h"
 
+#include <filesystem>
 #include <memory>
 #include <utility>
 
@@ -23,6 +24,21 @@ void AddSettingsOptions(CLI::App& command, SpaceSettings& settings) {
                      "Directory shard count (default: derived from the node count)");
   AddSizeOption(command, "--shard-memory", settings.shard_memory_bytes,
                 "Memory budget of each directory shard");
+  AddSpillDirectoryOption(command, settings.spill_directory);
+}
+
+void AddSpillDirectoryOption(CLI::App& command, std::string& spill_directory) {
+  const auto make_absolute = [](const std::string& text) -> Result<std::string> {
+    std::error_code error;
+    const std::filesystem::path path = std::filesystem::absolute(text, error);
+    if (error) return MakeError(ErrorCode::kInvalidArgument, "{:?}: {}", text, error.message());
+    // A trailing slash makes no difference.
+    return (path / "").parent_path().string();
+  };
+  AddParsedOption(command, "--spill-dir", spill_directory, make_absolute,
+                  "For hosts without a disk: spill to this shared directory, and save the logs "
+                  "there at a stop. --data-dir may then be in RAM")
+      ->type_name("DIR");
 }
 
 void AddSharedNodeOptions(CLI::App& command, NodeOptions& options) {
@@ -44,7 +60,7 @@ void AddSharedNodeOptions(CLI::App& command, NodeOptions& options) {
   command.add_option("--threads", options.thread_count,
                      "Transfer threads per node (default: derived from the core count)");
   command.add_flag("--allow-any-filesystem", options.allows_any_filesystem,
-                   "Accept a --data-dir on tmpfs or a network filesystem");
+                   "Accept a --data-dir or --spill-dir on any filesystem");
   for (CLI::Option* option : {
            command.add_flag_callback(
                "--no-huge-pages", [&options] { options.use_huge_pages = false; },

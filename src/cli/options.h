@@ -12,6 +12,7 @@ namespace rostrum {
 
 // The options of `create`, which `up` also takes.
 void AddSettingsOptions(CLI::App& command, SpaceSettings& settings);
+void AddSpillDirectoryOption(CLI::App& command, std::string& spill_directory);
 
 // The options of `node` that are the same for all nodes. `up` forwards them.
 void AddSharedNodeOptions(CLI::App& command, NodeOptions& options);

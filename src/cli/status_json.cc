@@ -31,6 +31,8 @@ Json ConvertNode(const NodeStatus& node) {
           {"disk_written_bytes", usage.disk_written_bytes},
           {"disk_read_bytes", usage.disk_read_bytes},
           {"cpu_seconds", ToSeconds(usage.cpu_time)},
+          {"shared_spill", node.entry.capacity.HasSharedFilesystem()},
+          {"logs_in_ram", node.entry.capacity.has_logs_in_ram},
           {"limits", node.usage.limits},
           {"disk_error", usage.disk_error}};
 }

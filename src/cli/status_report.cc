@@ -71,6 +71,20 @@ std::string DescribeNetwork(const SpaceStatus& status) {
   return text;
 }
 
+// Returns an empty string if no node has --spill-dir.
+std::string DescribeSharedSpill(const SpaceStatus& status) {
+  size_t node_count = 0;
+  bool has_logs_in_ram = false;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.entry.IsRemoved() || !node.entry.capacity.HasSharedFilesystem()) continue;
+    ++node_count;
+    has_logs_in_ram |= node.entry.capacity.has_logs_in_ram;
+  }
+  if (node_count == 0) return "";
+  return fmt::format("the spilled replicas of {} share one filesystem{}",
+                     FormatCount(node_count, "node"), has_logs_in_ram ? "; logs are in RAM" : "");
+}
+
 }  // namespace
 
 std::string_view GetStateName(const NodeStatus& node) {
@@ -138,7 +152,7 @@ UsableCapacity SumUsableCapacity(const SpaceStatus& status) {
 std::string FormatSummary(const SpaceStatus& status) {
   const UsableCapacity capacity = SumUsableCapacity(status);
   const StreamStatus versions = SumStreams(status);
-  return FormatTable({
+  std::vector<TableRow> rows = {
       {"Space", DescribeProtection(status)},
       {"Nodes", DescribeNodeStates(status)},
       {"Network", DescribeNetwork(status)},
@@ -151,7 +165,10 @@ std::string FormatSummary(const SpaceStatus& status) {
       {"Versions", fmt::format("{} live ({}), {} awaiting repair, {} lost",
                                versions.live.version_count, FormatSize(versions.live.byte_count),
                                versions.under_protected_count, versions.lost_count)},
-  });
+  };
+  if (std::string text = DescribeSharedSpill(status); !text.empty())
+    rows.push_back({"Spill", std::move(text)});
+  return FormatTable(std::move(rows));
 }
 
 std::string FormatProblems(const SpaceStatus& status, size_t row_limit) {

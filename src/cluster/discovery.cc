@@ -32,6 +32,7 @@ Discovery::Discovery(Rpc& rpc, SeedSource& seeds, ClusterView& view, NodeDescrip
 NodeDescription Discovery::DescribeLocalNode() const {
   NodeDescription description = local_node_;
   description.is_initialized |= view_.map().epoch != Epoch{};
+  description.has_stale_logs &= view_.map().epoch == Epoch{};
   return description;
 }
 

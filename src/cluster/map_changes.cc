@@ -142,6 +142,14 @@ Status JoinNode(ClusterMap& map, const JoinRequest& request) {
                      "node {:?} cannot join: the space has used its limit of {} node names",
                      contact.name, kMaxNodeCount);
   }
+  for (const auto& [name, stream] : map.streams) {
+    if (!request.capacity.has_logs_in_ram) break;
+    if (stream.options.durability != Durability::kDisk) continue;
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "node {:?} cannot join with its --data-dir in RAM, because stream {:?} has "
+                     "durability=disk",
+                     contact.name, name);
+  }
   const Incarnation current = entry == nullptr ? Incarnation{} : entry->incarnation;
   if (request.previous_incarnation != current) return {};
   const Incarnation incarnation =

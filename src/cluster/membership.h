@@ -24,6 +24,7 @@ struct MembershipOptions {
   uint64_t space_directory_id = 0;      // See NodeEntry.
   RecoveryGeneration log_generation{};  // The newest that an entry in a log of this node has.
   NodeCapacity capacity;
+  bool has_stale_logs = false;  // See raft::HardState.
 };
 
 // Keeps this node a member of its space, and its ClusterSnapshot current: it discovers other nodes,

@@ -85,6 +85,7 @@ struct NodeDescription {
   uint64_t directory_memory_bytes = 0;  // See NodeEntry.
   uint64_t space_directory_id = 0;      // See NodeEntry.
   NodeCapacity capacity;
+  bool has_stale_logs = false;  // It has started with such logs, and has no cluster map yet.
 };
 
 struct DescribeReply {

@@ -43,6 +43,19 @@ Task<Status> SpaceInitializer::TryInitialize(const InitializeRequest& request) {
   const std::vector<NodeDescription> nodes = co_await discovery_.DiscoverAllNodes();
   if (bootstrap_) co_return co_await SendBootstrap();
   const auto initialized = std::ranges::find(nodes, true, &NodeDescription::is_initialized);
+  if (const size_t stale_count = std::ranges::count_if(nodes, &NodeDescription::has_stale_logs);
+      stale_count > 0) {
+    const auto has_current_state = [](const NodeDescription& node) {
+      return node.is_initialized && !node.has_stale_logs;
+    };
+    const bool is_final = nodes.size() >= request.expected_node_count &&
+                          std::ranges::none_of(nodes, has_current_state);
+    co_return MakeError(is_final ? ErrorCode::kLost : ErrorCode::kUnavailable,
+                        "{} of the {} running nodes lost their last logs before they could save "
+                        "them in --spill-dir, and have only earlier ones; start any node that "
+                        "still has its --data-dir, or run `rostrum recover`",
+                        stale_count, nodes.size());
+  }
   if (initialized != nodes.end()) {
     co_return MakeError(
         ErrorCode::kUnavailable,

@@ -43,6 +43,14 @@ Result<StreamOptions> NormalizeOptions(const ClusterMap& map, StreamOptions opti
     return MakeError(ErrorCode::kInvalidArgument, "durability is {}; it must be memory or disk",
                      ToInteger(options.durability));
   }
+  for (const auto& [node, entry] : map.nodes) {
+    if (options.durability != Durability::kDisk) break;
+    if (!entry.capacity.has_logs_in_ram || entry.IsRemoved()) continue;
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "durability=disk needs logs that survive a power loss, but node {:?} has its "
+                     "--data-dir in RAM; use checkpoints instead",
+                     entry.contact.name);
+  }
   return options;
 }
 

@@ -13,8 +13,9 @@ constexpr Duration kPollInterval = std::chrono::seconds(1);
 
 }  // namespace
 
-VoterFaultReporter::VoterFaultReporter(Rpc& rpc, ClusterView& view, const raft::Host& host)
-    : rpc_(rpc), view_(view), host_(host) {
+VoterFaultReporter::VoterFaultReporter(Rpc& rpc, ClusterView& view, const raft::Host& host,
+                                       bool shares_spill_disk)
+    : rpc_(rpc), view_(view), host_(host), shares_spill_disk_(shares_spill_disk) {
   tasks_.Spawn(ReportChanges());
 }
 
@@ -38,6 +39,7 @@ Task<> VoterFaultReporter::ReportChanges() {
 
 Task<std::string> VoterFaultReporter::FindFault() {
   if (const Status fault = host_.GetStorageFault(); !fault.ok()) co_return fault.message();
+  if (!shares_spill_disk_) co_return std::string();
   const DiskErrorRequest request;
   const Result<std::string> error =
       co_await rpc_.Call(rpc_.local_node(), request, rpc_.loop().MakeDeadline(kPollInterval));

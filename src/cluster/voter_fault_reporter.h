@@ -17,7 +17,9 @@ struct DiskErrorRequest {
 // disk that does not work, and places no new ones there. It runs on the consensus plane's loop.
 class VoterFaultReporter {
  public:
-  VoterFaultReporter(Rpc& rpc, ClusterView& view, const raft::Host& host);
+  // `shares_spill_disk` is true if the logs are on the disk that the data plane probes.
+  VoterFaultReporter(Rpc& rpc, ClusterView& view, const raft::Host& host,
+                     bool shares_spill_disk = true);
 
  private:
   Task<> ReportChanges();
@@ -26,6 +28,7 @@ class VoterFaultReporter {
   Rpc& rpc_;
   ClusterView& view_;
   const raft::Host& host_;
+  const bool shares_spill_disk_;
   LeaderClient leaders_{rpc_, view_};
   TaskGroup tasks_;
 };

@@ -24,6 +24,18 @@ Result<fs::path> PrepareDataDirectory(const fs::path& path) {
   return directory;
 }
 
+Result<fs::path> PrepareSpillDirectory(const fs::path& spill_directory,
+                                       const fs::path& data_directory) {
+  if (spill_directory.empty()) return data_directory;
+  if (const Status status = CreatePrivateDirectory(spill_directory); !status.ok())
+    return Status(status.code(), "cannot write to --spill-dir: " + status.message());
+  if (std::error_code error; fs::equivalent(spill_directory, data_directory, error)) {
+    return MakeError(ErrorCode::kInvalidArgument, "--spill-dir and --data-dir are both {:?}",
+                     data_directory.string());
+  }
+  return spill_directory;
+}
+
 uint64_t GetDefaultRamBytes() { return FindMemoryLimit().GetUnthrottledBytes() / 4; }
 
 uint64_t GetDefaultDiskBytes(const fs::path& directory) {

@@ -12,6 +12,10 @@ namespace rostrum {
 // because /tmp is often in RAM and does not survive a reboot.
 Result<std::filesystem::path> PrepareDataDirectory(const std::filesystem::path& path);
 
+// Creates `spill_directory`, which is absolute. Returns it, or `data_directory` if it is empty.
+Result<std::filesystem::path> PrepareSpillDirectory(const std::filesystem::path& spill_directory,
+                                                    const std::filesystem::path& data_directory);
+
 // Returns a quarter of the memory that the host and this process's cgroup allow.
 uint64_t GetDefaultRamBytes();
 

@@ -67,6 +67,8 @@ Status LocalSpace::StartNode(uint32_t node_index) {
   const std::string name = MakeNodeName(node_index);
   const Result<std::filesystem::path> data_directory = PrepareDataDirectory(options_.data_root);
   ROSTRUM_RETURN_IF_ERROR(data_directory);
+  const auto spill_root = PrepareSpillDirectory(space_.settings().spill_directory, *data_directory);
+  ROSTRUM_RETURN_IF_ERROR(spill_root);
   const uint64_t ram_bytes = options_.ram_bytes > 0
                                  ? options_.ram_bytes
                                  : std::clamp(GetDefaultRamBytes() / options_.node_count,
@@ -74,8 +76,7 @@ Status LocalSpace::StartNode(uint32_t node_index) {
   const uint64_t disk_bytes =
       options_.disk_bytes > 0
           ? options_.disk_bytes
-          : GetDefaultDiskBytes(space_.GetNodeDirectory(*data_directory, name)) /
-                options_.node_count;
+          : GetDefaultDiskBytes(space_.GetNodeDirectory(*spill_root, name)) / options_.node_count;
 
   std::vector<std::string> arguments = {GetExecutablePath(),
                                         "node",

@@ -21,7 +21,8 @@
 namespace rostrum {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProcessRecord, name, host, pid, start_stamp,
-                                                node_directory, min_member_count, error)
+                                                node_directory, min_member_count, error,
+                                                shared_directory)
 
 namespace {
 

@@ -20,7 +20,8 @@ struct ProcessRecord {
   // The nodes that this one knows of. If there are fewer contact files, the directory is not
   // shared.
   uint32_t min_member_count = 1;
-  std::string error;  // The cause of the exit, if it was a failure.
+  std::string error;             // The cause of the exit, if it was a failure.
+  std::string shared_directory;  // The node's subdirectory of --spill-dir, if it has one.
 
   // True if the process runs, or is stopped, on this host.
   bool IsRunningLocally() const;

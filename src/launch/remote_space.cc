@@ -9,10 +9,12 @@
 #include "client/admin_client.h"
 #include "console/command.h"
 #include "console/text.h"
+#include "launch/node_names.h"
 #include "launch/process.h"
 #include "launch/process_record.h"
 #include "launch/slurm.h"
 #include "launch/startup_monitor.h"
+#include "protocol/json_file.h"
 
 namespace rostrum {
 namespace {
@@ -35,6 +37,29 @@ Status CheckHostsHoldSpace(const SpaceDirectory& space,
       space.path().string(), SummarizeList(previous_names));
 }
 
+// With spill_dir the data is on no host, so a stopped space resumes on others.
+Result<NodeNamesByHost> ChooseNodeNames(const SpaceDirectory& space, const std::vector<Host>& hosts,
+                                        const std::vector<std::string>& previous_names,
+                                        bool is_stopped) {
+  if (space.settings().spill_directory.empty()) {
+    if (is_stopped) ROSTRUM_RETURN_IF_ERROR(CheckHostsHoldSpace(space, previous_names, hosts));
+    return AssignNodeNames(hosts, {}, {}, /*may_move_nodes=*/false);
+  }
+  const std::filesystem::path path = space.path() / kNodeNamesFile;
+  Result<NodeNamesByHost> previous = ReadJsonFile<NodeNamesByHost>(path, 16 * kMiB);
+  if (previous.code() == ErrorCode::kNotFound) previous = NodeNamesByHost();
+  ROSTRUM_RETURN_IF_ERROR(previous);
+  NodeNamesByHost names = AssignNodeNames(hosts, previous_names, *previous, is_stopped);
+  // A host that this command omits may still run its node.
+  std::set<std::string> assigned_names;
+  for (const auto& [host, name] : names) assigned_names.insert(name);
+  std::erase_if(*previous,
+                [&](const auto& entry) { return assigned_names.contains(entry.second); });
+  previous->insert(names.begin(), names.end());
+  ROSTRUM_RETURN_IF_ERROR(WriteJsonFile(path, *previous));
+  return names;
+}
+
 // Only a reply counts, because the map of a node that has outlived the others still lists them.
 std::set<std::string> ListRunningNodes(const SpaceDirectory& space) {
   std::set<std::string> names;
@@ -50,22 +75,24 @@ std::set<std::string> ListRunningNodes(const SpaceDirectory& space) {
 
 class RemoteLaunch {
  public:
-  RemoteLaunch(const SpaceDirectory& space, const RemoteSpaceOptions& options)
-      : space_(space), options_(options) {
+  RemoteLaunch(const SpaceDirectory& space, const RemoteSpaceOptions& options,
+               const NodeNamesByHost& names)
+      : space_(space), options_(options), names_(names) {
     for (const ProcessRecord& record : ListProcessRecords(space.path()))
       previous_records_[record.name] = record;
   }
 
   Result<SpaceStatus> StartNodes(std::vector<Host> hosts, StartupMonitor& monitor) const {
-    for (const Host& host : hosts) monitor.AddNode(host.name);
+    for (const Host& host : hosts) monitor.AddNode(names_.at(host.name));
     const std::vector<Status> statuses =
         RunOnHosts(hosts, UsesSlurm() ? "--slurm-task" : "--detach", monitor.GetLaunchOptions());
     for (size_t index = 0; index < hosts.size(); ++index) {
-      if (!statuses[index].ok()) monitor.RecordFailure(hosts[index].name, statuses[index]);
+      if (!statuses[index].ok())
+        monitor.RecordFailure(names_.at(hosts[index].name), statuses[index]);
     }
     return monitor.WaitUntilReady(std::bind_front(&RemoteLaunch::CheckExit, this), [&] {
       std::erase_if(hosts, [this](const Host& host) {
-        const Result<ProcessRecord> record = ReadProcessRecord(space_.path(), host.name);
+        const Result<ProcessRecord> record = ReadProcessRecord(space_.path(), names_.at(host.name));
         return !record.ok() || !IsNew(*record);
       });
       RunOnHosts(hosts, "--stop", {});
@@ -79,7 +106,7 @@ class RemoteLaunch {
     if (call.timeout == Duration::zero() || (call.is_interrupted && call.is_interrupted()))
       return {ErrorCode::kCancelled, "not contacted before the timeout"};
     std::vector<std::string> command = FormatOptionValues(
-        {{"--space", space_.path()}, {"--name", host.name}, {"--rack", host.rack}});
+        {{"--space", space_.path()}, {"--name", names_.at(host.name)}, {"--rack", host.rack}});
     command.insert(command.begin(),
                    {GetExecutablePath(), "node", flag, "--log-to-space", "--wait-for-space"});
     command.insert(command.end(), options_.node_arguments.begin(), options_.node_arguments.end());
@@ -119,6 +146,7 @@ class RemoteLaunch {
 
   const SpaceDirectory& space_;
   const RemoteSpaceOptions& options_;
+  const NodeNamesByHost& names_;
   std::map<std::string, ProcessRecord> previous_records_;
 };
 
@@ -126,26 +154,29 @@ class RemoteLaunch {
 
 Result<SpaceStatus> StartRemoteSpace(const SpaceDirectory& space, const RemoteSpaceOptions& options,
                                      const CallOptions& call) {
-  std::vector<Host> hosts = options.hosts;
-  std::erase_if(hosts, [&](const Host& host) { return space.IsNodeRemoved(host.name); });
-  std::set<std::string> names;
-  for (const Host& host : hosts) names.insert(host.name);
   const Result<std::vector<std::string>> previous_names = space.ListNodeNames();
   ROSTRUM_RETURN_IF_ERROR(previous_names);
   std::set<std::string> running_names;
-  if (!previous_names->empty()) {
-    running_names = ListRunningNodes(space);
-    if (running_names.empty())
-      ROSTRUM_RETURN_IF_ERROR(CheckHostsHoldSpace(space, *previous_names, hosts));
+  if (!previous_names->empty()) running_names = ListRunningNodes(space);
+  const bool is_stopped = !previous_names->empty() && running_names.empty();
+  const Result<NodeNamesByHost> node_names =
+      ChooseNodeNames(space, options.hosts, *previous_names, is_stopped);
+  ROSTRUM_RETURN_IF_ERROR(node_names);
+  std::set<std::string> names;
+  std::vector<Host> hosts;
+  for (const Host& host : options.hosts) {
+    const std::string& name = node_names->at(host.name);
+    if (space.IsNodeRemoved(name)) continue;
+    names.insert(name);
+    if (!running_names.contains(name)) hosts.push_back(host);
   }
-  const uint32_t min_node_count =
-      LimitMinNodeCount(options.min_node_count, options.hosts.size(), names.size());
-  StartupMonitor monitor(space, std::move(names), min_node_count, call);
-  for (const Host& host : hosts) {
-    if (running_names.contains(host.name)) monitor.AddRunningNode(host.name);
+  StartupMonitor monitor(
+      space, names, LimitMinNodeCount(options.min_node_count, options.hosts.size(), names.size()),
+      call);
+  for (const std::string& name : names) {
+    if (running_names.contains(name)) monitor.AddRunningNode(name);
   }
-  std::erase_if(hosts, [&](const Host& host) { return running_names.contains(host.name); });
-  return RemoteLaunch(space, options).StartNodes(std::move(hosts), monitor);
+  return RemoteLaunch(space, options, *node_names).StartNodes(std::move(hosts), monitor);
 }
 
 }  // namespace rostrum

@@ -14,7 +14,7 @@
 namespace rostrum {
 
 struct RemoteSpaceOptions {
-  std::vector<Host> hosts;                  // Each node has the name of its host.
+  std::vector<Host> hosts;                  // See AssignNodeNames.
   std::optional<RemoteLauncher> launcher;   // Without one, srun starts the nodes.
   std::vector<std::string> node_arguments;  // Further options of `rostrum node`.
   uint32_t min_node_count = 0;              // See StartupMonitor.

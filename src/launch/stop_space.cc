@@ -13,6 +13,7 @@
 #include "launch/flush_evidence.h"
 #include "launch/process.h"
 #include "launch/process_record.h"
+#include "store/shared_directory.h"
 
 namespace rostrum {
 namespace {
@@ -62,6 +63,7 @@ class SpaceStopper {
       if (evidence.CheckDataIsSaved().ok()) break;
     }
     ROSTRUM_RETURN_IF_ERROR(EndLocalProcesses(SIGTERM));
+    ROSTRUM_RETURN_IF_ERROR(WaitForSavedLogs());
     Result<std::vector<std::string>> unflushed_names = evidence.CheckDataIsSaved();
     if (unflushed_names.ok()) evidence.RecordSuccess();
     return unflushed_names;
@@ -125,6 +127,31 @@ class SpaceStopper {
     return report;
   }
 
+  // A node confirms its stop before it saves its logs, and writes its shutdown record afterwards.
+  Status WaitForSavedLogs() const {
+    std::vector<std::string> names;
+    for (const ProcessRecord& record : ListProcessRecords(space_.path())) {
+      if (!record.shared_directory.empty() && stopped_names_.contains(record.name))
+        names.push_back(record.name);
+    }
+    const auto has_saved = std::bind_front(&SpaceDirectory::HasShutdownRecord, &space_);
+    const auto is_saving = [&](const std::string& name) {
+      if (has_saved(name)) return false;
+      const Result<ProcessRecord> record = ReadProcessRecord(space_.path(), name);
+      return record.ok() && (record->IsRunningLocally() || MayRunRemotely(*record));
+    };
+    WaitForExits(names, is_saving, std::max(GetTimeLeft(), kResponseTimeout));
+    std::erase_if(names, has_saved);
+    if (names.empty()) return {};
+    const Result<ProcessRecord> record = ReadProcessRecord(space_.path(), names.front());
+    return MakeError(ErrorCode::kUnavailable,
+                     "the logs are not confirmed as saved in --spill-dir: {}; {}: {}. `rostrum up` "
+                     "resumes the space while their --data-dir is intact",
+                     SummarizeList(names), names.front(),
+                     record.ok() && !record->error.empty() ? record->error
+                                                           : "it is still writing, or has crashed");
+  }
+
   Status EndLocalProcesses(int signal_number) {
     std::vector<std::string> names;
     for (const auto& [name, record] : local_records_) {
@@ -160,9 +187,12 @@ Status DeleteSpace(const SpaceDirectory& space) {
     if (record.host == GetHostName() && record.node_directory.ends_with(space.GetId())) {
       ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(record.node_directory));
     }
+    if (record.shared_directory.ends_with(space.GetId()))
+      ROSTRUM_RETURN_IF_ERROR(RemoveSharedDirectory(record.shared_directory));
   }
   ROSTRUM_RETURN_IF_ERROR(RemoveProcessRecords(space.path()));
   ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(space.path() / kSavedOptionsFile));
+  ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(space.path() / kNodeNamesFile));
   ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(space.path() / kUnfinishedRestoreFile));
   ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(space.path() / kAncestryFile));
   return space.Remove();

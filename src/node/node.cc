@@ -16,9 +16,21 @@ RecoveryGeneration FindLogGeneration(const raft::Host& host) {
   return GetRecoveryGeneration(term);
 }
 
-NodeCapacity GetCapacity(const NodeUsage& usage) {
+// False if the node can help to elect the controller.
+bool HasStaleLogs(const raft::Host& host) {
+  bool has_stale_log = false;
+  for (const auto& [group, member] : host.SummarizeMembers()) {
+    if (member.last == raft::LogPosition{}) continue;
+    if (group == kControllerGroup) return member.is_stale;
+    has_stale_log |= member.is_stale;
+  }
+  return has_stale_log;
+}
+
+NodeCapacity GetCapacity(const NodeEnvironment& environment) {
+  const NodeUsage usage = environment.store.GetUsage();
   return {usage.ram_capacity_bytes, usage.disk_capacity_bytes, usage.max_copy_count,
-          usage.filesystem_id};
+          usage.filesystem_id, environment.has_logs_in_ram};
 }
 
 }  // namespace
@@ -62,7 +74,8 @@ Node::Node(NodeEnvironment environment)
                               .directory_memory_bytes = environment_.directory_memory_bytes,
                               .space_directory_id = environment_.space_directory_id,
                               .log_generation = FindLogGeneration(environment_.raft_host),
-                              .capacity = GetCapacity(environment_.store.GetUsage())})) {
+                              .capacity = GetCapacity(environment_),
+                              .has_stale_logs = HasStaleLogs(environment_.raft_host)})) {
   environment_.transfer.SetRelayLister([this] {
     std::vector<NodeId> peers = ChoosePeerSet(data_view_.map(), data_view_.local_node());
     std::erase_if(peers, [this](NodeId peer) {

@@ -33,6 +33,7 @@ struct NodeEnvironment {
   bool use_idle_peer_placement = false;  // See PutServices.
   uint64_t directory_memory_bytes = 0;   // See NodeEntry.
   uint64_t space_directory_id = 0;       // See NodeEntry.
+  bool has_logs_in_ram = false;          // See NodeCapacity.
   PutTunables put_tunables;
 };
 
@@ -78,8 +79,9 @@ class Node {
   RequestForwarder forwarder_{environment_.consensus_rpc};
   std::unique_ptr<ControllerService> controller_;
   std::unique_ptr<DirectoryService> directory_;
-  VoterFaultReporter voter_faults_{environment_.consensus_rpc, consensus_view_,
-                                   environment_.raft_host};
+  VoterFaultReporter voter_faults_{
+      environment_.consensus_rpc, consensus_view_, environment_.raft_host,
+      environment_.store.GetUsage().filesystem_id != kSharedFilesystemId};
 
   // The control plane.
   std::unique_ptr<Membership> membership_;

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 #include <chrono>
 #include <ctime>
 #include <future>
@@ -26,6 +27,7 @@
 #include "node/memory_reserve.h"
 #include "node/node.h"
 #include "node/node_log.h"
+#include "node/saved_logs.h"
 #include "node/space_watcher.h"
 #include "node/stop_requests.h"
 #include "node/stop_signals.h"
@@ -33,6 +35,7 @@
 #include "store/filesystem_check.h"
 #include "store/log_reserve.h"
 #include "store/memory_budget.h"
+#include "store/shared_directory.h"
 #include "transfer/tcp_transfer.h"
 
 namespace rostrum {
@@ -56,6 +59,11 @@ Status Assign(T& destination, Result<T> result) {
   return result.status();
 }
 
+std::filesystem::path GetSharedDirectory(const SpaceDirectory& space, const NodeOptions& options) {
+  if (options.spill_directory.empty()) return {};
+  return space.GetNodeDirectory(options.spill_directory, options.name);
+}
+
 // A Node with its sockets, threads and files. Members are destroyed before what they use.
 class NodeProcess {
  public:
@@ -71,12 +79,17 @@ class NodeProcess {
   StopRequest RunUntilStopped();
 
  private:
+  Status CheckFilesystems(const std::filesystem::path& directory);
   Status OpenResources(const std::filesystem::path& directory);
+  Status OpenConsensus(const std::filesystem::path& directory,
+                       const std::shared_ptr<LogReserve>& log_reserve);
   // Runs `step` on the loop of `plane`, and waits until it ends or the space is discarded.
   StopRequest RunShutdownStep(Plane plane, TaskGroup& tasks, Task<> (NodeProcess::*step)());
   Task<> RestoreContactAfterRejoins(NodeContact contact);
   Task<> SyncReplicas();
   Task<> StopConsensus();
+  Task<> SaveLogsDuringFlush();
+  Task<Status> SaveLogs();
 
   const SpaceDirectory& space_;
   const NodeOptions& options_;
@@ -85,7 +98,12 @@ class NodeProcess {
     stop_requests_.PushRequest({Cause::kFailure, std::move(status)});
   };
   MemoryBudget memory_budget_;
-  FileDescriptor directory_;
+  // The node's directory in --spill-dir, or empty.
+  const std::filesystem::path shared_directory_ = GetSharedDirectory(space_, options_);
+  FileDescriptor spill_parent_;  // `shared_directory_`, or else the node's directory.
+  bool has_logs_in_ram_ = false;
+  std::optional<SavedLogs> saved_logs_;
+  std::atomic<TimePoint> flush_retry_deadline_;
   std::unique_ptr<NodeNetwork> network_;
   std::unique_ptr<SeedSource> seeds_;
   std::unique_ptr<raft::Storage> raft_storage_;
@@ -104,10 +122,29 @@ class NodeProcess {
   std::jthread space_watcher_;
 };
 
+Status NodeProcess::CheckFilesystems(const std::filesystem::path& directory) {
+  ROSTRUM_RETURN_IF_ERROR(CheckSpillModeIsUnchanged(directory, !shared_directory_.empty()));
+  if (!shared_directory_.empty()) {
+    ROSTRUM_RETURN_IF_ERROR(Assign(has_logs_in_ram_, IsInRam(directory)));
+    const Result<bool> spills_to_ram = IsInRam(shared_directory_);
+    ROSTRUM_RETURN_IF_ERROR(spills_to_ram);
+    if (*spills_to_ram && !options_.allows_any_filesystem) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "--spill-dir {:?} is in RAM; pass --allow-any-filesystem to use it anyway",
+                       options_.spill_directory);
+    }
+  }
+  return options_.allows_any_filesystem || has_logs_in_ram_ ? Status()
+                                                            : CheckIsOnLocalDisk(directory);
+}
+
 Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
   const SpaceSettings& settings = space_.settings();
-  ROSTRUM_RETURN_IF_ERROR(Assign(directory_, OpenFile(directory, O_RDONLY | O_DIRECTORY)));
+  const bool is_shared = !shared_directory_.empty();
+  const std::filesystem::path& spill_parent = is_shared ? shared_directory_ : directory;
+  ROSTRUM_RETURN_IF_ERROR(Assign(spill_parent_, OpenFile(spill_parent, O_RDONLY | O_DIRECTORY)));
   ROSTRUM_RETURN_IF_ERROR(RaiseFeatureLevelMarker(directory));
+  if (is_shared) ROSTRUM_RETURN_IF_ERROR(RaiseFeatureLevelMarker(shared_directory_));
   const NetworkOptions network_options{.local_node = MakeNodeId(options_.name),
                                        .token = space_.token(),
                                        .listen = options_.listen,
@@ -118,17 +155,18 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
       Assign(seeds_, OpenSeedSource(network_->GetRpc(Plane::kControl).loop(), space_, directory,
                                     options_.join_endpoints)));
 
-  if (!options_.allows_any_filesystem) ROSTRUM_RETURN_IF_ERROR(CheckIsOnLocalDisk(directory));
+  ROSTRUM_RETURN_IF_ERROR(CheckFilesystems(directory));
   ROSTRUM_RETURN_IF_ERROR(Assign(
       memory_budget_, ComputeMemoryBudget(FindMemoryLimit(), options_.ram_bytes,
                                           options_.max_copy_count, options_.nodes_per_host)));
-  const auto log_reserve = std::make_shared<LogReserve>(directory, options_.disk_bytes);
+  const auto log_reserve = std::make_shared<LogReserve>(spill_parent, options_.disk_bytes);
   const StoreOptions store_options{
       .ram_bytes = options_.ram_bytes,
       .disk_bytes = options_.disk_bytes,
       .max_copy_count = memory_budget_.max_copy_count,
-      .directory = directory / "spill",
+      .directory = spill_parent / kSpillFileDirectory,
       .log_reserve = log_reserve,
+      .is_shared = is_shared,
       .on_unsupported_format = on_failure_,
       .use_huge_pages = options_.use_huge_pages,
       .use_frame_allocator = GetTuningValue("ROSTRUM_FRAME_ALLOCATOR", 0) != 0,
@@ -145,15 +183,29 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
       *network_, *store_,
       {.max_thread_count = options_.thread_count > 0 ? options_.thread_count : default_thread_count,
        .silence_timeout = settings.GetSuspicionTimeout()});
+  return OpenConsensus(directory, log_reserve);
+}
 
+Status NodeProcess::OpenConsensus(const std::filesystem::path& directory,
+                                  const std::shared_ptr<LogReserve>& log_reserve) {
+  const SpaceSettings& settings = space_.settings();
   Rpc& consensus_rpc = network_->GetRpc(Plane::kConsensus);
   const auto defer_spill = [this, &loop = consensus_rpc.loop()] {
     store_->DeferSpill(loop.GetTime());
   };
+  const auto release_ballast = [log_reserve] { return log_reserve->ReleaseBallast(); };
+  // This comes last, so that a start that fails on an option leaves the saved logs unconsumed.
+  if (!shared_directory_.empty()) {
+    saved_logs_.emplace(directory, shared_directory_, release_ballast);
+    ROSTRUM_RETURN_IF_ERROR(saved_logs_->Restore());
+  }
+  // With saved logs the ballast is on the shared filesystem, for which no log write may wait.
+  EventLoop& loop = consensus_rpc.loop();
+  const std::filesystem::path path = directory / kRaftDirectory;
   ROSTRUM_RETURN_IF_ERROR(
-      Assign(raft_storage_,
-             raft::OpenFileStorage(consensus_rpc.loop(), directory / "raft", defer_spill,
-                                   [log_reserve] { return log_reserve->ReleaseBallast(); })));
+      Assign(raft_storage_, saved_logs_
+                                ? raft::OpenFileStorage(loop, path)
+                                : raft::OpenFileStorage(loop, path, defer_spill, release_ballast)));
   raft::HostOptions host_options{.tolerated_failures = settings.tolerated_failures,
                                  .election_timeout = settings.GetSuspicionTimeout(),
                                  .on_failure = on_failure_,
@@ -188,7 +240,8 @@ Status NodeProcess::Start(NodeContact contact, const std::filesystem::path& dire
                                 .on_failure = on_failure_,
                                 .use_idle_peer_placement = options_.use_idle_peer_placement,
                                 .directory_memory_bytes = memory_budget_.directory_bytes,
-                                .space_directory_id = *space_directory_id});
+                                .space_directory_id = *space_directory_id,
+                                .has_logs_in_ram = has_logs_in_ram_});
   mtu_monitor_.emplace(*network_, node_->view());
   link_monitor_.emplace(network_->GetRpc(Plane::kData), network_->GetProbeRpc(), node_->view(),
                         transfer_->resources(), [this] { mtu_monitor_->StartQuarantine(); });
@@ -245,10 +298,14 @@ StopRequest NodeProcess::RunUntilStopped() {
   StopRequest flush = RunShutdownStep(Plane::kData, data_tasks_, &NodeProcess::SyncReplicas);
   if (flush.cause == Cause::kDiscard) return flush;
   // Another process may have this node's name, and with it the right to the shutdown record.
-  if (request.cause == Cause::kFailure) return request.status.ok() ? flush : request;
-  if (!flush.status.ok()) return flush;
-  request = RunShutdownStep(Plane::kConsensus, consensus_tasks_, &NodeProcess::StopConsensus);
-  if (request.cause == Cause::kDiscard) return request;
+  const bool is_clean = request.cause != Cause::kFailure && flush.status.ok();
+  if (request.cause != Cause::kFailure || request.status.ok()) request = flush;
+  if (!is_clean && !saved_logs_) return request;
+  StopRequest stop =
+      RunShutdownStep(Plane::kConsensus, consensus_tasks_, &NodeProcess::StopConsensus);
+  if (stop.cause == Cause::kDiscard) return stop;
+  if (!request.status.ok()) return request;
+  if (!is_clean || !stop.status.ok()) return stop;
   return {Cause::kShutdown, space_.WriteShutdownRecord(options_.name, shutdown_record_)};
 }
 
@@ -267,10 +324,13 @@ Task<> NodeProcess::SyncReplicas() {
   const SpaceSettings& settings = space_.settings();
   const auto is_directory_deleted = [this] {
     struct stat attributes {};
-    return fstat(directory_.get(), &attributes) == 0 && attributes.st_nlink == 0;
+    return fstat(spill_parent_.get(), &attributes) == 0 && attributes.st_nlink == 0;
   };
+  TaskGroup early_save;
+  if (saved_logs_) early_save.Spawn(SaveLogsDuringFlush());
   Status status = co_await node_->SyncAllReplicas();
   const TimePoint deadline = loop.MakeDeadline(kFlushRetryFactor * settings.failure_timeout);
+  flush_retry_deadline_ = deadline;
   // A stalled disk is awaited without a limit, and a full one is not awaited.
   while (status.code() == ErrorCode::kUnavailable ||
          (!status.ok() && status.code() != ErrorCode::kBackpressure && !loop.HasPassed(deadline))) {
@@ -285,7 +345,36 @@ Task<> NodeProcess::SyncReplicas() {
 
 Task<> NodeProcess::StopConsensus() {
   shutdown_record_ = co_await raft_host_->Stop();
-  stop_requests_.PushRequest({Cause::kStepFinished});
+  Status status;
+  if (saved_logs_) status = co_await SaveLogs();
+  stop_requests_.PushRequest({Cause::kStepFinished, status});
+}
+
+// A scheduler's SIGKILL may end a long flush, and what that has written is of no use without logs.
+Task<> NodeProcess::SaveLogsDuringFlush() {
+  EventLoop& loop = network_->GetRpc(Plane::kData).loop();
+  const auto save = [this] { return saved_logs_->SaveAsConsumed(); };
+  for (bool is_saved = false; !is_saved;) {
+    co_await Sleep(loop, space_.settings().GetSuspicionTimeout());
+    const Status status = co_await file_worker_.Run(loop, save);
+    is_saved = status.ok();
+  }
+}
+
+Task<Status> NodeProcess::SaveLogs() {
+  EventLoop& loop = network_->GetRpc(Plane::kConsensus).loop();
+  const auto save = [this] { return saved_logs_->Save(); };
+  while (true) {
+    const Status status = co_await file_worker_.Run(loop, save);
+    if (status.ok()) co_return status;
+    Log(LogLevel::kError, "cannot save the logs: {}", status.message());
+    if (status.code() == ErrorCode::kNotFound || status.code() == ErrorCode::kBackpressure ||
+        loop.HasPassed(flush_retry_deadline_)) {
+      co_return MakeError(ErrorCode::kIoError, "cannot save the logs in {:?}: {}",
+                          shared_directory_.string(), status.message());
+    }
+    co_await Sleep(loop, space_.settings().GetSuspicionTimeout());
+  }
 }
 
 // The destructor joins the disk threads, which a hung disk never releases.
@@ -331,6 +420,8 @@ Status RunNode(const SpaceDirectory& space, const NodeOptions& options) {
 
   if (request.cause == Cause::kDiscard) {
     ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(directory));
+    if (!options.spill_directory.empty())
+      ROSTRUM_RETURN_IF_ERROR(RemoveSharedDirectory(GetSharedDirectory(space, options)));
     // Nodes that share the space directory race to remove it.
     std::ignore = space.Remove();
   }

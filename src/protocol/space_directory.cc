@@ -99,7 +99,7 @@ Status CheckFilesArePrivate(const fs::path& directory) {
        {kTokenFile, kSettingsFile, kInitializedFile, kStoppedFile, kSavedOptionsFile,
         kContactsDirectory, kHostsDirectory, kShutdownDirectory, kRemovedDirectory,
         kRecoveriesDirectory, kUnfinishedRestoreFile, kAncestryFile, kProcessRecordDirectory,
-        kLogDirectory}) {
+        kLogDirectory, kNodeNamesFile}) {
     const fs::path path = directory / name;
     const Status ownership = CheckIsOwned(path);
     if (ownership.code() != ErrorCode::kNotFound) ROSTRUM_RETURN_IF_ERROR(ownership);
@@ -120,7 +120,7 @@ Status CheckHasNoForeignEntries(const fs::path& directory) {
   for (const std::string_view name :
        {kContactsDirectory, kHostsDirectory, kShutdownDirectory, kRemovedDirectory,
         kRecoveriesDirectory, kStoppedFile, kInitializedFile, kUnfinishedRestoreFile, kAncestryFile,
-        kSavedOptionsFile}) {
+        kSavedOptionsFile, kNodeNamesFile}) {
     std::error_code error;
     // A space, also one that is being created at this moment, writes its token first.
     if (fs::is_empty(directory / name, error) || error || CanOpenFile(directory / kTokenFile) ||

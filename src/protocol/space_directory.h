@@ -19,6 +19,7 @@ inline constexpr std::string_view kProcessRecordDirectory = "processes";
 // Holds the options of the last `up` that started a node or succeeded, which are the defaults of
 // the next one.
 inline constexpr std::string_view kSavedOptionsFile = "up-options.json";
+inline constexpr std::string_view kNodeNamesFile = "node-names.json";
 inline constexpr std::string_view kUnfinishedRestoreFile = "restoring";
 inline constexpr std::string_view kAncestryFile = "restored-from";
 

@@ -70,7 +70,15 @@ Status AssignField(Field& field, const Result<Value>& value) {
   return value.status();
 }
 
-Status ApplySetting(SpaceSettings& settings, std::string_view key, std::string_view text) {
+Result<std::string> ParsePath(std::string_view key, const toml::node& value) {
+  if (const auto* text = value.as_string()) return text->get();
+  return MakeError(ErrorCode::kInvalidArgument, "{} is {}; it must be a path in quotes", key,
+                   GetValueText(value));
+}
+
+Status ApplySetting(SpaceSettings& settings, std::string_view key, const toml::node& value) {
+  if (key == "spill_dir") return AssignField(settings.spill_directory, ParsePath(key, value));
+  const std::string text = GetValueText(value);
   if (key == "format_version") return CheckFormatVersion(text);
   if (key == "tolerated_failures") {
     return AssignField(settings.tolerated_failures, ParseCount(key, text));
@@ -92,7 +100,8 @@ Status ApplySetting(SpaceSettings& settings, std::string_view key, std::string_v
   }
   return MakeError(ErrorCode::kInvalidArgument,
                    "unknown setting {:?}; the settings are tolerated_failures, failure_domain, "
-                   "shard_count, striped_relay, failure_timeout, worker_timeout and shard_memory",
+                   "shard_count, striped_relay, failure_timeout, worker_timeout, shard_memory and "
+                   "spill_dir",
                    key);
 }
 
@@ -104,6 +113,22 @@ Result<toml::table> ParseToml(std::string_view text) {
                      R"(line {}: {:?}; write each setting as key = "value")",
                      error.source().begin.line, error.description());
   }
+}
+
+// Earlier releases refuse the key, so it is omitted unless it is set.
+std::string FormatSpillDirectory(const std::string& path) {
+  if (path.empty()) return "";
+  std::ostringstream stream;
+  stream << "\n# The shared directory for spill files and saved logs. Each node reads it when it "
+            "starts.\nspill_dir = "
+         << toml::value(path) << "\n";
+  return stream.str();
+}
+
+// The formatter alters text that is not UTF-8.
+bool IsRepresentable(const std::string& spill_directory) {
+  const Result<toml::table> table = ParseToml(FormatSpillDirectory(spill_directory));
+  return table.ok() && (*table)["spill_dir"] == spill_directory;
 }
 
 }  // namespace
@@ -143,6 +168,12 @@ Status ValidateSettings(const SpaceSettings& settings) {
     return MakeError(ErrorCode::kInvalidArgument, "shard_memory is {} bytes; it must be {} to {}",
                      settings.shard_memory_bytes, kMinShardMemoryBytes, kMaxShardMemoryBytes);
   }
+  if (const std::string& path = settings.spill_directory;
+      !path.empty() &&
+      (!path.starts_with('/') || path.find('\0') != std::string::npos || !IsRepresentable(path))) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "spill_dir is {:?}; it must be an absolute path in UTF-8", path);
+  }
   return {};
 }
 
@@ -167,12 +198,13 @@ worker_timeout = "{}s"
 
 # The memory budget of each directory shard, in bytes. Each node reads it when it starts.
 shard_memory = "{}"
-)",
+{})",
       kFormatVersion, settings.tolerated_failures,
       settings.failure_domain ? GetFailureDomainName(*settings.failure_domain) : "auto",
       settings.shard_count ? std::to_string(*settings.shard_count) : R"("auto")",
       settings.use_striped_relay, ToSeconds(settings.failure_timeout),
-      ToSeconds(settings.worker_timeout), settings.shard_memory_bytes);
+      ToSeconds(settings.worker_timeout), settings.shard_memory_bytes,
+      FormatSpillDirectory(settings.spill_directory));
 }
 
 Result<SpaceSettings> ParseSettings(std::string_view text) {
@@ -184,7 +216,7 @@ Result<SpaceSettings> ParseSettings(std::string_view text) {
     std::string key = NormalizeText(typed_key.str());
     std::ranges::replace(key, '-', '_');
     const Status status = keys.insert(key).second
-                              ? ApplySetting(settings, key, GetValueText(value))
+                              ? ApplySetting(settings, key, value)
                               : MakeError(ErrorCode::kInvalidArgument, "{} is set twice", key);
     if (!status.ok()) {
       return MakeError(status.code(), "line {}: {}", value.source().begin.line, status.message());

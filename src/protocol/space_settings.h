@@ -28,6 +28,8 @@ struct SpaceSettings {
   bool use_striped_relay = false;
   // A version that only its recipe can restore awaits a worker for this long before it is lost.
   Duration worker_timeout = std::chrono::minutes(10);
+  // An absolute path, or empty. It is the default of each node's --spill-dir.
+  std::string spill_directory;
 
   // The silence that triggers what is cheap to undo: elections, failover and reassignment.
   Duration GetSuspicionTimeout() const { return failure_timeout / 10; }

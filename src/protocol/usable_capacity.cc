@@ -50,7 +50,7 @@ double GetFilesystemShare(const ClusterMap& map, const NodeEntry& own_entry) {
   for (const auto& [node, entry] : map.nodes) {
     if ((!entry.IsRemoved() || &entry == &own_entry) &&
         entry.capacity.filesystem_id == own_entry.capacity.filesystem_id &&
-        entry.contact.host == own_entry.contact.host) {
+        (entry.capacity.HasSharedFilesystem() || entry.contact.host == own_entry.contact.host)) {
       total_disk_bytes += static_cast<double>(entry.capacity.disk_bytes);
     }
   }

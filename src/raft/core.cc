@@ -153,6 +153,10 @@ std::optional<LogWrite> Core::BeginWrite() {
                          now_ >= last_write_time_ + GetHeartbeatInterval();
   if (is_writing_ || (IsSynced() && !is_write_requested_)) return std::nullopt;
   is_write_requested_ = false;
+  // This write makes the log durable through the member's promotion, and so through every entry
+  // that its predecessors can have committed.
+  if (hard_state().is_stale && std::ranges::count(log().GetConfiguration().voters, self()) > 0)
+    state_.hard_state.is_stale = false;
   last_write_time_ = now_;
   state_.stored_commit_index = GetKnownCommitIndex();
   is_writing_ = true;
@@ -181,7 +185,7 @@ void Core::HandlePreVoteRequest(const Message& message, const VoteRequest& reque
   const LogPosition position = GetVotingPosition();
   const bool is_granted = !has_leader && message.term >= term() && request.last >= position;
   state_.outbox.push_back({self(), message.sender, is_granted ? message.term : term(),
-                           VoteReply{true, is_granted, position == LogPosition{}}});
+                           VoteReply{true, is_granted, HasEmptyDisk()}});
   if (has_leader || !HasLog()) return;
   if (!is_granted) {
     // The sender may be the member that this one's backed-off attempts were waiting for.
@@ -212,7 +216,7 @@ void Core::HandleMessage(MemberId sender, const VoteRequest& request) {
     ResetElectionTimer();
     deadline_ += GetVotingTime() - GetHeartbeatInterval();
   }
-  state_.Send(sender, VoteReply{false, is_granted, position == LogPosition{}, GetKnownCommitIndex(),
+  state_.Send(sender, VoteReply{false, is_granted, HasEmptyDisk(), GetKnownCommitIndex(),
                                 GetIdleTime(request.last)});
 }
 
@@ -347,7 +351,7 @@ void Core::StartPreVote() {
   // A member that is fenced, or has not rebuilt its erased log, cannot stand. It asks only for a
   // RemovalNotice.
   if (log().GetLastPosition() < GetVotingPosition() || (IsFenced() && !refounding_payload_)) return;
-  pre_votes_.emplace().AddVote(self(), false);
+  AddOwnVote(pre_votes_);
   CountVotes();
 }
 
@@ -358,8 +362,12 @@ void Core::StartElection(ElectionKind kind) {
   EnterTerm(GetSuccessor(term()));
   state_.hard_state.vote = self();
   deadline_ = now_ + GetVotingTime() + GetCandidacyDelay();
-  votes_.emplace().AddVote(self(), false);
+  AddOwnVote(votes_);
   RequestVotes(false);
+}
+
+void Core::AddOwnVote(std::optional<VoteTally>& tally) const {
+  tally.emplace().AddVote(self(), hard_state().is_stale && !IsFounding());
 }
 
 void Core::RequestVotes(bool is_pre_vote) {

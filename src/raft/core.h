@@ -109,6 +109,11 @@ class Core {
 
   // A candidate's log must reach this position.
   LogPosition GetVotingPosition() const;
+  // See VoteReply.
+  bool HasEmptyDisk() const {
+    return hard_state().is_stale || GetVotingPosition() == LogPosition{};
+  }
+  void AddOwnVote(std::optional<VoteTally>& tally) const;
   bool SuspectsLeader() const;
   bool IsHardStateDurable() const { return !is_hard_state_dirty_ && !is_writing_hard_state_; }
   // The silence of the leader after which this member supports an election.

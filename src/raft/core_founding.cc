@@ -15,7 +15,8 @@ MemberSummary Core::Summarize() const {
           .last = log().GetLastPosition(),
           .configuration = log().GetConfiguration(),
           .voting_position = GetVotingPosition(),
-          .is_fenced = IsFenced()};
+          .is_fenced = IsFenced(),
+          .is_stale = hard_state().is_stale};
 }
 
 void Core::Bootstrap(TimePoint now) {

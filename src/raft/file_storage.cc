@@ -1,7 +1,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <string_view>
 #include <utility>
 
 #include "base/errors.h"
@@ -15,7 +14,6 @@
 namespace rostrum::raft {
 namespace {
 
-constexpr std::string_view kGroupPrefix = "group-";
 constexpr Duration kTransferInterval = std::chrono::milliseconds(2);  // About 32 MB/s.
 constexpr Duration kVerificationTimePerMiB = std::chrono::milliseconds(125);
 

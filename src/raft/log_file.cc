@@ -15,7 +15,6 @@ namespace rostrum::raft {
 namespace {
 
 constexpr std::string_view kLogFormat = "rostrum-raft-log";
-constexpr std::string_view kSegmentPrefix = "log-";
 constexpr uint64_t kSegmentBytes = 4 * kMiB;  // The last record of a segment may exceed it.
 constexpr uint64_t kMaxSegmentFileBytes = kGiB;
 // An idle group stays small, and a busy one extends its file once in this many writes.

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <filesystem>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -11,6 +12,10 @@
 #include "rostrum/status.h"
 
 namespace rostrum::raft {
+
+// A number follows these in the name of a group's directory, and in that of a segment.
+inline constexpr std::string_view kGroupPrefix = "group-";
+inline constexpr std::string_view kSegmentPrefix = "log-";
 
 struct SegmentSummary {
   uint64_t valid_size = 0;

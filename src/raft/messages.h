@@ -20,7 +20,7 @@ struct VoteRequest {
 struct VoteReply {
   bool is_pre_vote = false;
   bool is_granted = false;
-  bool has_empty_disk = false;  // The voter has neither a log nor a vote floor.
+  bool has_empty_disk = false;  // The voter has neither a log nor a vote floor, or they are stale.
   LogIndex commit_index{};
   Duration idle_time{};  // For how long the voter had a leader after the candidate's last entry.
 };

@@ -60,7 +60,7 @@ bool CanElectLeader(std::span<const MemberSummary> members, uint32_t tolerated_f
   VoteTally tally;
   for (const MemberSummary& member : members) {
     if (member.voting_position > candidate.last) continue;
-    tally.AddVote(member.id, member.voting_position == LogPosition{});
+    tally.AddVote(member.id, member.is_stale || member.voting_position == LogPosition{});
   }
   return tally.HasQuorum(candidate.configuration, tolerated_failures) ||
          tally.FindRecoveryConfiguration(candidate.configuration, tolerated_failures);
@@ -85,6 +85,8 @@ bool VoteTally::IsUnanimous(const Configuration& configuration) const {
 
 std::optional<Configuration> VoteTally::FindRecoveryConfiguration(
     Configuration configuration, uint32_t tolerated_failures) const {
+  // The voters of a group that is being founded again may fit in the tolerated domains.
+  if (std::ranges::all_of(votes_, &Vote::has_empty_disk)) return std::nullopt;
   for (std::vector<MemberId>* voters : {&configuration.voters, &configuration.previous_voters}) {
     if (voters->empty()) continue;
     std::vector<MemberId> members;

@@ -18,7 +18,6 @@ namespace rostrum::raft {
 namespace {
 
 constexpr std::string_view kSnapshotFormat = "rostrum-raft-snapshot";
-constexpr std::string_view kFileName = "snapshot";
 constexpr std::string_view kPendingFileName = "snapshot.pending";
 constexpr uint64_t kMaxHeaderBytes = 256;
 constexpr uint64_t kMaxRecordBytes = 256 * kMiB;
@@ -49,7 +48,7 @@ Status SnapshotFile::Commit(const SnapshotMetadata& metadata) {
     DeletePendingFile();
     file_ = {};
     footer_ = {};
-    if (unlink((directory_ / kFileName).c_str()) == 0 || errno == ENOENT) return {};
+    if (unlink((directory_ / kSnapshotFileName).c_str()) == 0 || errno == ENOENT) return {};
     return MakeSystemError("unlink the snapshot in " + directory_.string());
   }
   if (metadata.part_count == 0) ROSTRUM_RETURN_IF_ERROR(CreatePendingFile());
@@ -83,7 +82,7 @@ Result<SnapshotMetadata> SnapshotFile::VerifyFooter() const {
 }
 
 Status SnapshotFile::ReadFooter() {
-  Result<FileDescriptor> file = OpenFile(directory_ / kFileName, O_RDONLY);
+  Result<FileDescriptor> file = OpenFile(directory_ / kSnapshotFileName, O_RDONLY);
   ROSTRUM_RETURN_IF_ERROR(file);
   file_ = std::move(*file);
   const off_t size = lseek(file_.get(), 0, SEEK_END);
@@ -164,7 +163,8 @@ Status SnapshotFile::PublishPendingFile(const Footer& footer) {
   ROSTRUM_RETURN_IF_ERROR(
       WriteAt(pending_file_, offset + record.size(), std::as_bytes(std::span(&offset, 1))));
   ROSTRUM_RETURN_IF_ERROR(SyncData(pending_file_));
-  if (rename((directory_ / kPendingFileName).c_str(), (directory_ / kFileName).c_str()) != 0) {
+  if (rename((directory_ / kPendingFileName).c_str(), (directory_ / kSnapshotFileName).c_str()) !=
+      0) {
     return MakeSystemError("rename the snapshot in " + directory_.string());
   }
   return {};

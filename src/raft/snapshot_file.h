@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -11,6 +12,8 @@
 #include "rostrum/status.h"
 
 namespace rostrum::raft {
+
+inline constexpr std::string_view kSnapshotFileName = "snapshot";
 
 // The current and the pending snapshot of one group; see docs/formats/raft-snapshot.md. Methods
 // block, and implement the snapshot methods of Storage.

@@ -25,7 +25,9 @@ void StoredGroup::TrimToSnapshot() {
   entries.erase(entries.begin(), entries.begin() + static_cast<ptrdiff_t>(obsolete_count));
   base = snapshot.position;
   commit_index = std::min(commit_index, GetLastPosition().index);
-  if (hard_state.term < base.term) hard_state = {base.term, {}, hard_state.vote_floor};
+  if (hard_state.term >= base.term) return;
+  hard_state.term = base.term;
+  hard_state.vote = {};
 }
 
 bool StoredGroup::Contains(LogPosition position) const {

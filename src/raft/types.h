@@ -81,6 +81,9 @@ struct HardState {
   // A committed position that stands in for an erased log in elections, so that replaced members
   // cannot revive an old configuration.
   LogPosition vote_floor;
+  // The log is an old copy, which may lack entries and votes that this node has acknowledged. Until
+  // the member is a voter again, elections count it as an empty disk (I21).
+  bool is_stale = false;
 
   bool operator==(const HardState&) const = default;
 };
@@ -109,6 +112,7 @@ struct MemberSummary {
   Configuration configuration;
   LogPosition voting_position;  // The member refuses a candidate whose log ends before it.
   bool is_fenced = false;       // `configuration` is of an earlier generation, and elects nobody.
+  bool is_stale = false;        // See HardState.
 };
 
 // The durable state of one member.

@@ -55,7 +55,7 @@ std::shared_ptr<ArenaBuffer> CapacityManager::AllocateMemory(const ObjectDescrip
   if (IsPutPurpose(purpose) && !admission_.MayPutInMemory(object)) return nullptr;
   std::shared_ptr<ArenaBuffer> memory = arena_.Allocate(object);
   const auto is_evictable = [this, purpose](const StoredCopy& copy) {
-    if (!copy.is_cache && !space_.disk_failure().ok()) return false;
+    if (!copy.is_cache && !space_.MayHoldSoleCopies()) return false;
     // A prefetch must not evict an earlier one, which is needed sooner.
     const bool awaits_reader = !copy.is_standby && copy.read_count == 0 &&
                                !loop_.HasPassed(copy.access_time + CopyTable::kCacheLifetime);
@@ -107,7 +107,7 @@ void CapacityManager::Evict(StoredCopy& copy) {
 
 uint64_t CapacityManager::GetAvailableMemory() const {
   const uint64_t clean_bytes =
-      space_.disk_failure().ok() ? table_.GetResidentBytes(Residency::kClean) : 0;
+      space_.MayHoldSoleCopies() ? table_.GetResidentBytes(Residency::kClean) : 0;
   return arena_.GetFreeBytes() + clean_bytes + table_.GetResidentBytes(Residency::kCache);
 }
 

@@ -154,7 +154,7 @@ SpillFileId DiskSpace::CreateFile(bool is_pack, uint64_t size) {
     const Result<FreeSpace> space = disk.GetFreeSpace();
     if (!space.ok() || space->byte_count >= required_bytes) return disk.CreateFile(id, size);
     *insufficient_space = *space;
-    return Status(ErrorCode::kBackpressure, "the filesystem of the data directory is full");
+    return Status(ErrorCode::kBackpressure, "the filesystem of the spill files is full");
   };
   queue_.Submit({.io_class = IoClass::kMetadata, .run = create_file},
                 [this, id, creation, size, insufficient_space](const Status& status) {
@@ -375,14 +375,25 @@ uint64_t DiskSpace::GetFlushableBytes() const {
                    SubtractSaturating(discovered_capacity_, used_bytes_)});
 }
 
-std::string_view DiskSpace::DescribeLimit() const {
+std::string DiskSpace::DescribeLimit() const {
   if (GetAvailableBytes() == SubtractSaturating(extended_capacity_, used_bytes_)) return "--disk";
-  return GetAvailableBytes() == EstimateInodeCapacity() ? "the free inodes of --data-dir"
-                                                        : "the free space or quota of --data-dir";
+  return fmt::format("the free {} of {}",
+                     GetAvailableBytes() == EstimateInodeCapacity() ? "inodes" : "space or quota",
+                     GetDirectoryOption());
 }
 
 uint64_t DiskSpace::GetAvailableBytes() const {
-  if (!write_error_.ok() || !disk_failure_.ok()) return 0;
+  return write_error_.ok() && disk_failure_.ok() ? GetUnusedBytes() : 0;
+}
+
+uint64_t DiskSpace::GetExpectedBytes() const {
+  const bool is_only_stalled =
+      is_shared_ && MayHoldSoleCopies() &&
+      (write_error_.ok() || write_error_.code() == ErrorCode::kUnavailable);
+  return is_only_stalled ? GetUnusedBytes() : GetAvailableBytes();
+}
+
+uint64_t DiskSpace::GetUnusedBytes() const {
   return std::min({SubtractSaturating(extended_capacity_, used_bytes_), free_space_.byte_count,
                    GetFlushableBytes()});
 }
@@ -406,7 +417,7 @@ std::string DiskSpace::DescribeError() const {
   if (!disk_failure_.ok()) return disk_failure_.message();
   const bool is_full = free_space_.byte_count == 0 || discovered_capacity_ != UINT64_MAX;
   if (write_error_.ok() && is_full && used_bytes_ < capacity_) {
-    return "the filesystem of the data directory is full";
+    return fmt::format("the filesystem of {} is full", GetDirectoryOption());
   }
   return write_error_.message();
 }

@@ -90,10 +90,21 @@ class DiskSpace {
 
   // What spill and new replicas may take, also during a flush.
   uint64_t GetAvailableBytes() const;
+  // Also counts the space of a shared filesystem that is only stalled, so that puts can use the
+  // RAM.
+  uint64_t GetExpectedBytes() const;
   // What a flush may take, on a working disk.
   uint64_t GetFlushableBytes() const;
   // Returns the limit that determines GetAvailableBytes.
-  std::string_view DescribeLimit() const;
+  std::string DescribeLimit() const;
+  // See StoreOptions.
+  bool is_shared() const { return is_shared_; }
+  void set_is_shared(bool is_shared) { is_shared_ = is_shared; }
+  // Whether a replica that is on the disk may leave RAM. A stall of a shared filesystem reaches
+  // every node, so puts would find no RAM anywhere.
+  bool MayHoldSoleCopies() const {
+    return disk_failure_.ok() || (is_shared_ && disk_failure_.code() == ErrorCode::kUnavailable);
+  }
   // GetAvailableBytes for the blocks of a pack file.
   uint64_t GetAvailablePackBytes() const;
   // The size of the largest file that an allocation may create.
@@ -109,6 +120,8 @@ class DiskSpace {
   std::string DescribeError() const;
 
  private:
+  uint64_t GetUnusedBytes() const;
+  std::string_view GetDirectoryOption() const { return is_shared_ ? "--spill-dir" : "--data-dir"; }
   struct File {
     Future<Status> creation;
     uint64_t allocated_bytes = 0;
@@ -168,6 +181,7 @@ class DiskSpace {
   TimePoint next_refresh_time_;
   Status write_error_;
   Status disk_failure_;
+  bool is_shared_ = false;
   SpillFileId last_sampled_file_;
   TimePoint next_log_time_;
   TaskGroup hole_punching_;

@@ -18,33 +18,48 @@ namespace rostrum {
 namespace {
 
 Status MakeFilesystemError(const std::filesystem::path& directory, std::string_view filesystem) {
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "--data-dir {:?} is on {}, not on a local disk; pass --allow-any-filesystem to "
-                   "use it anyway",
-                   directory.string(), filesystem);
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "--data-dir {:?} is on {}, not on a local disk; pass --allow-any-filesystem to "
+      "use it anyway, or on a host without a disk pass --spill-dir and a --data-dir in RAM",
+      directory.string(), filesystem);
 }
 
 // An overlay hides the type of its upper layer. Only files on a disk have an extent map.
-Status CheckOverlay(const std::filesystem::path& directory) {
+Result<bool> IsOverlayInRam(const std::filesystem::path& directory) {
   const std::filesystem::path path = directory / "overlay-probe";
   const Result<FileDescriptor> file = OpenFile(path, O_RDWR | O_CREAT);
   ROSTRUM_RETURN_IF_ERROR(file);
   unlink(path.c_str());
   fiemap extents{};
   extents.fm_length = FIEMAP_MAX_OFFSET;
-  if (ioctl(file->get(), FS_IOC_FIEMAP, &extents) == 0) return {};
-  return MakeFilesystemError(directory, "an overlay whose upper layer appears to be in RAM");
+  return ioctl(file->get(), FS_IOC_FIEMAP, &extents) != 0;
 }
 
-}  // namespace
-
-Status CheckIsOnLocalDisk(const std::filesystem::path& directory) {
+Result<uint32_t> ReadFilesystemType(const std::filesystem::path& directory) {
   struct statfs filesystem {};
   if (statfs(directory.c_str(), &filesystem) != 0) {
     return MakeSystemError("statfs " + directory.string());
   }
-  if (filesystem.f_type == OVERLAYFS_SUPER_MAGIC) return CheckOverlay(directory);
-  return CheckFilesystemType(directory, static_cast<uint32_t>(filesystem.f_type));
+  return static_cast<uint32_t>(filesystem.f_type);
+}
+
+}  // namespace
+
+Result<bool> IsInRam(const std::filesystem::path& directory) {
+  const Result<uint32_t> type = ReadFilesystemType(directory);
+  ROSTRUM_RETURN_IF_ERROR(type);
+  if (*type == OVERLAYFS_SUPER_MAGIC) return IsOverlayInRam(directory);
+  return *type == TMPFS_MAGIC || *type == RAMFS_MAGIC;
+}
+
+Status CheckIsOnLocalDisk(const std::filesystem::path& directory) {
+  const Result<uint32_t> type = ReadFilesystemType(directory);
+  ROSTRUM_RETURN_IF_ERROR(type);
+  if (*type != OVERLAYFS_SUPER_MAGIC) return CheckFilesystemType(directory, *type);
+  const Result<bool> is_in_ram = IsOverlayInRam(directory);
+  if (!is_in_ram.ok() || !*is_in_ram) return is_in_ram.status();
+  return MakeFilesystemError(directory, "an overlay whose upper layer appears to be in RAM");
 }
 
 Status CheckFilesystemType(const std::filesystem::path& directory, uint32_t type) {

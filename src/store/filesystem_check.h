@@ -14,4 +14,7 @@ Status CheckIsOnLocalDisk(const std::filesystem::path& directory);
 // CheckIsOnLocalDisk for a directory whose statfs has the f_type `type`.
 Status CheckFilesystemType(const std::filesystem::path& directory, uint32_t type);
 
+// Returns whether the existing `directory` is in RAM.
+Result<bool> IsInRam(const std::filesystem::path& directory);
+
 }  // namespace rostrum

@@ -299,9 +299,8 @@ uint64_t ReplicaAdmission::GetUnwrittenBytes() const {
 }
 
 uint64_t ReplicaAdmission::GetFreeBytes() const {
-  return SubtractSaturating(
-      GetReplicaMemoryBytes(arena_.GetCapacity()) + space_.GetAvailableBytes(),
-      GetUnwrittenBytes() + space_.GetExcessBytes());
+  return SubtractSaturating(GetReplicaMemoryBytes(arena_.GetCapacity()) + space_.GetExpectedBytes(),
+                            GetUnwrittenBytes() + space_.GetExcessBytes());
 }
 
 uint64_t ReplicaAdmission::GetPinnableBytes(uint64_t size) const {

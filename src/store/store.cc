@@ -40,7 +40,7 @@ class TieredStore final : public Store {
               std::unique_ptr<Disk> disk, const ReserveUsages& reserve_usages)
       : loop_(loop),
         may_overflow_(!options.use_local_spill_only),
-        filesystem_id_(disk->ReadFilesystemId()),
+        filesystem_id_(options.is_shared ? kSharedFilesystemId : disk->ReadFilesystemId()),
         handle_(std::make_shared<LoopHandle>(loop)),
         arena_(std::move(arena)),
         queue_(handle_, std::move(disk)),
@@ -55,7 +55,10 @@ class TieredStore final : public Store {
         capacity_changed_(loop),
         recovery_(loop, table_, disk_, options.max_copy_count) {
     disk_.SetUnsupportedFormatHandler(options.on_unsupported_format);
-    if (!options.use_unpaced_spill) queue_.EnablePacing([this] { return spiller_.GetDemand(); });
+    space_.set_is_shared(options.is_shared);
+    // Pacing protects the syncs of logs on the same disk.
+    if (!options.use_unpaced_spill && !options.is_shared)
+      queue_.EnablePacing([this] { return spiller_.GetDemand(); });
   }
 
   // With the handle closed, releasing a block does not remove its file.
@@ -344,7 +347,8 @@ class TieredStore final : public Store {
     const FlushSpace flush_space = admission_.GetFlushSpace();
     return {.ram_capacity_bytes = arena_->GetCapacity(),
             .ram_used_bytes = arena_->GetCapacity() - arena_->GetFreeBytes(),
-            .disk_capacity_bytes = space_.capacity(),
+            .disk_capacity_bytes =
+                space_.is_shared() ? space_.GetEffectiveCapacity() : space_.capacity(),
             .disk_used_bytes = space_.used_bytes(),
             .disk_written_bytes = disk_.written_bytes(),
             .disk_read_bytes = disk_.read_bytes(),

@@ -79,6 +79,7 @@ struct StoreOptions {
   uint64_t max_copy_count = UINT32_MAX;     // See MemoryBudget.
   std::filesystem::path directory;          // For the spill files alone.
   std::shared_ptr<LogReserve> log_reserve;  // If null, the store keeps its own beside `directory`.
+  bool is_shared = false;  // `directory` is in --spill-dir, and the logs are not on its filesystem.
   // Receives the error for an intact spill file of a later release. The node must stop (I17).
   std::function<void(Status)> on_unsupported_format = [](const Status&) {};
   // With 2 MiB pages, a client's first access to the arena is as fast as later ones. Turn it off if

@@ -170,6 +170,10 @@ void AddSpillCommand(CLI::App& bench) {
                 "Bytes per second that a node may write, and read (0: no limit)");
   AddSizeOption(command, "--memory-overhead", options->memory_overhead_bytes,
                 "Memory that a node may use beyond --ram (0: no limit)");
+  command
+      .add_option("--spill-dir", options->spill_directory,
+                  "Spill to this directory, with one limit of --disk-rate times --nodes")
+      ->type_name("DIR");
   command.add_flag("--fio", options->runs_fio, "Compare the rates with fio under the same limit");
   AddCampaignOptions(command, options->campaign);
   SetAction(command, [options] { return RunSpillBenchmark(*options); });

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "base/errors.h"
+#include "base/file.h"
 #include "base/scope_exit.h"
 #include "bench/campaign/spill_report.h"
 #include "bench/limited_cgroup.h"
@@ -83,10 +84,26 @@ Status RunSpillBenchmark(SpillOptions options) {
   const Result<std::filesystem::path> directory = PrepareDataDirectory(local.data_root);
   ROSTRUM_RETURN_IF_ERROR(directory);
 
+  const bool is_shared = !options.spill_directory.empty();
+  std::string& shared_directory = options.campaign.space.settings.spill_directory;
+  const ScopeExit remove_shared_directory([&] {
+    if (!shared_directory.empty()) std::ignore = RemoveRecursively(shared_directory);
+  });
+  LimitedCgroup shared_cgroup("shared");
+  if (is_shared) {
+    shared_directory =
+        std::filesystem::absolute(options.spill_directory) / fmt::format("bench-{}", getpid());
+    ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(shared_directory));
+    options.disk_bytes_per_second *= local.node_count;
+    if (options.disk_bytes_per_second > 0) {
+      ROSTRUM_RETURN_IF_ERROR(
+          shared_cgroup.LimitDiskRate(shared_directory, options.disk_bytes_per_second));
+    }
+  }
   std::deque<LimitedCgroup> cgroups;
   while (cgroups.size() < local.node_count) {
     LimitedCgroup& cgroup = cgroups.emplace_back(std::to_string(cgroups.size()));
-    if (options.disk_bytes_per_second > 0) {
+    if (options.disk_bytes_per_second > 0 && !is_shared) {
       ROSTRUM_RETURN_IF_ERROR(cgroup.LimitDiskRate(*directory, options.disk_bytes_per_second));
     }
     if (options.memory_overhead_bytes > 0) {
@@ -95,13 +112,16 @@ Status RunSpillBenchmark(SpillOptions options) {
   }
   local.edit_command = [&](uint32_t node_index, std::vector<std::string>& arguments) {
     cgroups.at(node_index).WrapCommand(arguments);
+    shared_cgroup.WrapCommand(arguments);
   };
 
   std::optional<DiskRates> reference_rates;
   if (options.runs_fio) {
-    const Result<DiskRates> rates = MeasureDiskRates(*directory, options.disk_bytes_per_second);
+    const Result<DiskRates> rates = MeasureDiskRates(
+        is_shared ? options.spill_directory : *directory, options.disk_bytes_per_second);
     ROSTRUM_RETURN_IF_ERROR(rates);
     reference_rates = *rates;
+    reference_rates->is_shared = is_shared;
   }
   return RunCampaign(options.campaign,
                      [&](const std::vector<HistoryRecord>& records, Report& report) {

@@ -85,7 +85,7 @@ std::optional<double> ComputeRate(const SampleMap& samples,
 
 void ReportRates(const std::string& key, const std::string& label, const SampleMap& samples,
                  NodeCounters StatusSample::*node_bytes, uint64_t StatusSample::*total_bytes,
-                 std::optional<double> reference_rate, Report& report) {
+                 std::optional<double> reference_rate, bool is_shared, Report& report) {
   const NodeCounters& totals = samples.rbegin()->second.*node_bytes;
   if (totals.empty()) return;
   const std::string busiest_node =
@@ -99,7 +99,9 @@ void ReportRates(const std::string& key, const std::string& label, const SampleM
   report.AddNumber(key + "_mb_per_second", label + " MB/s, busiest disk", ComputeRatio(rate, 1e6));
   if (!reference_rate) return;
   report.AddNumber(key + "_fio_mb_per_second", "  fio", ComputeRatio(reference_rate, 1e6));
-  report.AddNumber(key + "_fio_ratio", "  relative to fio", ComputeRatio(rate, reference_rate));
+  report.AddNumber(
+      key + "_fio_ratio", "  relative to fio",
+      ComputeRatio(is_shared ? ComputeRate(samples, total_bytes) : rate, reference_rate));
 }
 
 }  // namespace
@@ -114,12 +116,15 @@ void ReportSpill(const CampaignConfig& config, const std::vector<HistoryRecord>&
   ReportPuts(FindPhases(config, records), records, samples, report);
   if (samples.empty()) return;
 
+  const bool is_shared = reference_rates && reference_rates->is_shared;
   ReportRates("spill", "Spill", samples, &StatusSample::node_written_bytes,
               &StatusSample::disk_written_bytes,
-              reference_rates ? std::optional(reference_rates->write) : std::nullopt, report);
+              reference_rates ? std::optional(reference_rates->write) : std::nullopt, is_shared,
+              report);
   ReportRates("read_back", "Read-back", samples, &StatusSample::node_read_bytes,
               &StatusSample::disk_read_bytes,
-              reference_rates ? std::optional(reference_rates->read) : std::nullopt, report);
+              reference_rates ? std::optional(reference_rates->read) : std::nullopt, is_shared,
+              report);
   // Up to the peak nothing retires, so any excess was written twice or should not have been
   // written.
   const StatusSample& peak = std::ranges::max_element(samples, {}, [](const auto& entry) {

@@ -12,6 +12,7 @@ namespace rostrum {
 struct DiskRates {
   double write = 0;
   double read = 0;
+  bool is_shared = false;  // The rates are those of all nodes together.
 };
 
 // Adds the effect of the stall on puts, the disk rates and the write amplification.

@@ -17,12 +17,13 @@ bool IsStalled(const GroupSummary& summary, NodeId node) {
   return std::ranges::count(summary.quorum.stalled_nodes, node) > 0;
 }
 
-// Returns the live nodes that do not answer, or whose disk does not work.
+// Returns the live nodes that do not answer, or whose disk for the logs does not work.
 std::set<NodeId> FindImpairedNodes(const SpaceStatus& status) {
   std::set<NodeId> nodes;
   for (const NodeStatus& node : status.nodes) {
-    const bool is_healthy = node.is_ready && !node.is_suspect && node.usage.disk_error.empty() &&
-                            node.entry.voter_fault.empty();
+    const bool is_healthy =
+        node.is_ready && !node.is_suspect && node.entry.voter_fault.empty() &&
+        (node.usage.disk_error.empty() || node.entry.capacity.HasSharedFilesystem());
     if (!is_healthy && node.entry.state != NodeState::kDead) {
       nodes.insert(node.entry.contact.GetId());
     }

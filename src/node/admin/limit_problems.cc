@@ -25,7 +25,9 @@ void AddSharedFilesystemProblems(SpaceStatus& status) {
   std::map<std::pair<std::string_view, uint64_t>, Filesystem> filesystems;
   for (const NodeStatus& node : status.nodes) {
     if (node.usage.filesystem_id == 0) continue;
-    Filesystem& filesystem = filesystems[{node.entry.contact.host, node.usage.filesystem_id}];
+    std::string_view host = node.entry.contact.host;
+    if (node.usage.filesystem_id == kSharedFilesystemId) host = {};
+    Filesystem& filesystem = filesystems[{host, node.usage.filesystem_id}];
     ++filesystem.node_count;
     filesystem.required_bytes += node.usage.flush_required_bytes;
     filesystem.free_bytes = std::max(filesystem.free_bytes, node.usage.flush_free_bytes);
@@ -34,11 +36,13 @@ void AddSharedFilesystemProblems(SpaceStatus& status) {
   for (const auto& [key, filesystem] : filesystems) {
     if (filesystem.node_count == 1 || filesystem.required_bytes <= filesystem.free_bytes) continue;
     if (++listed_count > kMaxListedNodeCount) break;
+    const bool is_spill_directory = key.second == kSharedFilesystemId;
     status.problems.push_back(fmt::format(
-        "{} nodes on host {:?} cannot flush all their replicas at a shutdown: {} are only in RAM, "
-        "and their shared filesystem has space for {}; free space in --data-dir, or lower --ram",
-        filesystem.node_count, key.first, FormatSize(filesystem.required_bytes),
-        FormatSize(filesystem.free_bytes)));
+        "{} nodes{} cannot flush all their replicas at a shutdown: {} are only in RAM, "
+        "and their shared filesystem has space for {}; free space in {}, or lower --ram",
+        filesystem.node_count, is_spill_directory ? "" : fmt::format(" on host {:?}", key.first),
+        FormatSize(filesystem.required_bytes), FormatSize(filesystem.free_bytes),
+        is_spill_directory ? "--spill-dir" : "--data-dir"));
   }
 }
 

@@ -23,6 +23,18 @@ TEST(InitialMapTest, ChoosesTheDomainAndShardCount) {
   EXPECT_EQ(CreateTestMap(1000, 25).controller.voters.front(), kFirstNode);
 }
 
+TEST(InitialMapTest, DurableStreamsAndLogsInRamExcludeEachOther) {
+  const JoinRequest join{.contact = {"new", "new"}, .capacity = {.has_logs_in_ram = true}};
+  const StreamOptions durable{.durability = Durability::kDisk};
+  ClusterMap map = CreateTestMap(3, 0);
+  ASSERT_TRUE(ChangeStream(map, "a", durable).ok());
+  EXPECT_THAT(JoinNode(map, join).message(), HasSubstr("stream \"a\" has durability=disk"));
+  ASSERT_TRUE(ChangeStream(map, "a", StreamUpdate{.durability = Durability::kMemory}).ok());
+  ASSERT_TRUE(JoinNode(map, join).ok());
+  EXPECT_THAT(ChangeStream(map, "b", durable).message(), HasSubstr("node \"new\" has its"));
+  EXPECT_FALSE(ChangeStream(map, "a", StreamUpdate{.durability = Durability::kDisk}).ok());
+}
+
 TEST(InitialMapTest, RefusesUnsafeTopologies) {
   const auto get_error = [](const SpaceSettings& settings,
                             const std::vector<NodeDescription>& nodes) {

@@ -15,7 +15,8 @@ using ::testing::IsEmpty;
 
 TEST(SpaceSettingsTest, FormattedSettingsParseToTheSameValues) {
   const SpaceSettings custom{2, FailureDomain::kNode, 17, std::chrono::microseconds(1234567)};
-  for (const SpaceSettings& settings : {SpaceSettings(), custom}) {
+  const SpaceSettings diskless{.spill_directory = "/Scratch/it's \"a\" \\ #\n\xC3\xA9 "};
+  for (const SpaceSettings& settings : {SpaceSettings(), custom, diskless}) {
     EXPECT_EQ(*ParseSettings(FormatSettings(settings)), settings);
   }
 }
@@ -37,6 +38,8 @@ TEST(SpaceSettingsTest, ErrorsNameTheCause) {
       {"tolerated_failures = 1.5", "tolerated_failures is \"1.5\""},
       {"tolerated_failures = true", "tolerated_failures is \"true\""},
       {"tolerated_failures = 8", "it must be 0 to 7"},
+      {"spill_dir = 'spill'", "must be an absolute path"},
+      {"spill_dir = 1", "must be a path in quotes"},
       {"shard_count = 0", "shard_count is 0"},
       {"shard_count = 2\nShard_Count = 3", "shard_count is set twice"},
       {"failure_domain = \"row\"", "failure_domain is \"row\""},
@@ -47,6 +50,7 @@ TEST(SpaceSettingsTest, ErrorsNameTheCause) {
                 HasSubstr(expected_error));
   }
   EXPECT_THAT(ParseSettings("format_version = 2").status().message(), HasSubstr("reads 1"));
+  EXPECT_THAT(ValidateSettings({.spill_directory = "/\xFF"}).message(), HasSubstr("UTF-8"));
   EXPECT_THAT(ParseSettings("").status().message(), HasSubstr("is missing"));
 }
 

@@ -77,6 +77,15 @@ TEST(UsableCapacityTest, NodesDivideTheFilesystemThatTheyShare) {
   EXPECT_DOUBLE_EQ(GetUsableShares(map, NodeId{3}).filesystem, 1);
 }
 
+TEST(UsableCapacityTest, NodesOfAllHostsDivideTheSpillDirectory) {
+  ClusterMap map = MakeMapOfRacks({{100}, {100}, {200}});
+  for (auto& [node, entry] : map.nodes) {
+    entry.contact.host = entry.contact.name;
+    entry.capacity.filesystem_id = kSharedFilesystemId;
+  }
+  EXPECT_DOUBLE_EQ(GetUsableShares(map, NodeId{0}).filesystem, 0.25);
+}
+
 TEST(UsableCapacityTest, SpaceLimitOmitsTheDrainingNodes) {
   const std::vector<uint64_t> rack{kLargeBytes, kSmallBytes};
   ClusterMap map = MakeMapOfRacks({rack, rack, rack, rack});

@@ -82,6 +82,53 @@ TEST_F(CoreTest, DoesNotCommitAnEarlierTermByCountingReplicas) {
   EXPECT_EQ(AcknowledgeAndGetCommitIndex(kSecond, 4), LogIndex{4});
 }
 
+TEST_F(CoreTest, StaleLogCountsAsAnEmptyDiskUntilThePromotion) {
+  constexpr MemberId kRestarted{kSelf.node, 3};
+  Core core(options_, kRestarted,
+            {.hard_state = {.term = Term{1}, .is_stale = true},
+             .snapshot = {MakePosition(2, 1), configuration_}},
+            now_);
+  core.Receive({kSecond, kRestarted, Term{3}, VoteRequest{.last = MakePosition(2, 1)}}, now_);
+  EXPECT_TRUE(core.BeginWrite().value().hard_state.is_stale);
+  core.FinishWrite(now_);
+  EXPECT_TRUE(std::get<VoteReply>(core.TakeMessages().at(0).body).has_empty_disk);
+
+  Configuration promotion = configuration_;
+  promotion.voters.front() = kRestarted;
+  const AppendRequest request{.previous = MakePosition(2, 1), .entries = {{Term{3}, promotion}}};
+  core.Receive({kSecond, kRestarted, Term{3}, request}, now_);
+  EXPECT_FALSE(core.BeginWrite().value().hard_state.is_stale);
+}
+
+TEST_F(CoreTest, StaleCandidateCountsAgainstTheToleratedFailures) {
+  for (const bool is_second_stale : {false, true}) {
+    constexpr MemberId kRestarted{kSelf.node, 3};
+    Core core(options_, kRestarted,
+              {.hard_state = {.term = Term{2}, .is_stale = true},
+               .snapshot = {MakePosition(2, 1), configuration_}},
+              now_);
+    core.SetCanLead(true, now_);
+    core.Tick(core.deadline());
+    for (const bool is_pre_vote : {true, false}) {
+      while (core.BeginWrite()) core.FinishWrite(now_);
+      const VoteReply reply{is_pre_vote, true, is_second_stale};
+      core.Receive({{kSecond.node, 3}, kRestarted, core.term(), reply}, now_);
+      core.Receive({{kThird.node, 3}, kRestarted, core.term(), VoteReply{is_pre_vote, true}}, now_);
+    }
+    EXPECT_EQ(core.leader() == nullptr, is_second_stale);
+  }
+}
+
+TEST_F(CoreTest, OnlyVoterDoesNotResumeFromAStaleLog) {
+  std::vector<MemberSummary> members = {{.id = {kSelf.node, 3},
+                                         .last = MakePosition(2, 1),
+                                         .configuration = {{kSelf}},
+                                         .voting_position = MakePosition(2, 1)}};
+  EXPECT_TRUE(CanElectLeader(members, 1));
+  members.front().is_stale = true;
+  EXPECT_FALSE(CanElectLeader(members, 1));
+}
+
 TEST_F(CoreTest, DeferredFollowerReplacesASilentOne) {
   WinTerm3();
   ASSERT_EQ(AcknowledgeAndGetCommitIndex(kSecond, 4), LogIndex{4});

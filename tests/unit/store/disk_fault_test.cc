@@ -404,6 +404,21 @@ TEST_F(DiskFaultTest, ReplicasStayInMemoryWhileTheDiskHasFailed) {
   ExpectIntact(objects);
 }
 
+TEST_F(DiskFaultTest, SpilledReplicasLeaveMemoryWhileASharedFilesystemStalls) {
+  options_.is_shared = true;
+  RestartStore();
+  const ObjectList objects = PutObjects(kMiB, 12);
+  disk_.conditions.is_hung = true;
+  loop_.RunFor(seconds(20));
+  ASSERT_FALSE(store_->GetDiskMonitor().failure().ok());
+  const ObjectList later_objects = PutObjects(kMiB, 2);
+  EXPECT_EQ(later_objects.size(), 2);
+  disk_.conditions = {};
+  loop_.RunFor(seconds(20));
+  ExpectIntact(objects);
+  ExpectIntact(later_objects);
+}
+
 TEST_F(DiskFaultTest, ReplicaWhoseSyncFailedLeavesMemoryOnlyAfterARewrite) {
   const ObjectDescriptor object = *PutObject(kMiB);
   FailSyncOnce(object);
