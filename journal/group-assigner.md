@@ -114,6 +114,9 @@ tolerance then kept them overloaded. Hence the threshold. The rates are now meas
   name by about its usual hold time, once in eight of those, and `status` names it.
 - **The client gives its buffer back by itself**, after 0.2 s without a poll. A request from the node would need a thread that always listens. A batch grows only
   while the client finishes one within 5 ms, so little is fetched twice.
+- **Each subscription keeps its own poll at each shard.** 2,500 idle wildcard subscriptions on 4 shards make 2,500 polls a second, which took 18% of a core in the leaders' consensus threads and 12% in the
+  subscribers' nodes (one run at a load average of 100; as members of 13 groups, 27% and 34%). That is also one leader's rate at 10,000 subscriptions. One poll for each node and shard would divide it by the
+  subscriptions per node, which is 1 in the campaign, whose 264 consumers cost a leader 0.5% of a core. It would couple the subscriptions' credit, so it is not built.
 
 ## What failed
 

@@ -44,4 +44,22 @@ benchmarks/global_arrays.py, 4 nodes on one machine with a load average between 
 
 Before [whole chunks were downloaded as they are](selections.md), slabs took 0.73 s, and SST 1.26 s in the same run.
 
-A step of 600 blocks is delivered in 16 to 21 ms (medians of three runs), which misses the target of 10 ms.
+## Waking a reader
+
+A step of 600 blocks was delivered 16 to 21 ms after its last commit; the target is 10 ms. A waiting reader was woken by the run's record, which follows a report and an update that
+are each limited to one in 5 ms, and two commits. But a reader decides from the versions themselves, so any hint will do.
+
+| Option | Result |
+| --- | --- |
+| Shorter rate limits | Each update asks every shard and commits in all of them, also for streams without a step reader. Not tried. |
+| A reader waits at every shard | One long poll for each reader and shard, and a scan at each batch of commits. Not tried. |
+| Each shard sends its count when its last name has put the step, and the home shard adds them | Chosen: `CompletionDetector`. It costs one request for each shard and step, and only while the stream has a step reader. |
+
+| From the last commit to the delivery | Before | After |
+| --- | --- | --- |
+| `StepDeliveryTest`: 24 empty blocks in simulated time, which has no CPU time or sync | 8.7 to 9.3 ms | 1.4 to 1.9 ms |
+| 600 blocks, medians of 20 steps in three alternating runs, at a load average of 170 on 32 cores | 19.4, 21.1, 23.7 ms | 14.4, 16.3, 14.2 ms |
+| `get_step` of that step in the same runs | 12.4 to 12.6 ms | 12.5 to 13.3 ms |
+
+What remains is CPU time in sequence. A `get_step` of 600 blocks took 17 ms of it on that host, and at least 7.2 ms of wall time: 5.8 ms in the client, 5.5 ms in its node and the rest in the
+shards and holders. About half is for the headers. No function has over 6% of the profile, so only fewer copies of each version's description would help.

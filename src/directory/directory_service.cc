@@ -75,6 +75,7 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ServeRunRequest<CountPublishersRequest>);
     AddRoute(&Shard::ServeRunRequest<ReadStepsRequest>);
     AddRoute(&Shard::ServeRunRequest<AwaitStepsRequest>);
+    AddRoute(&Shard::ServeRunRequest<ReportStepCountRequest>);
     AddRoute(&Shard::ServeRunRequest<LeaseStepsRequest>);
     AddRoute(&Shard::ProposeRequest<ReportReaderRequest>);
     handlers_.Register<SampleNotice>([this](const SampleNotice& notice) {

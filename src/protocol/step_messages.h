@@ -81,8 +81,8 @@ struct ReadStepsRequest {
 
 // The following go to the stream's home shard.
 
-// Returns once the stream's record has another revision, a member releases a step, or `wait_time`
-// has passed.
+// Returns once the stream's record has another revision, a step seems complete, a member releases
+// a step, or `wait_time` has passed.
 struct AwaitStepsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "AwaitSteps"};
   using Reply = EmptyReply;
@@ -91,6 +91,19 @@ struct AwaitStepsRequest {
   std::string stream;
   Revision known_revision = 0;
   Duration wait_time{};
+};
+
+// The number of names that have put `step` in `source_shard`. See CompletionDetector.
+struct ReportStepCountRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "ReportStepCount"};
+  using Reply = EmptyReply;
+
+  GroupId shard{};
+  std::string stream;
+  GroupId source_shard{};
+  RunId run = 0;
+  int64_t step = 0;
+  uint64_t name_count = 0;
 };
 
 struct StepGroupMemberId {

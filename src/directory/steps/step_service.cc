@@ -13,6 +13,7 @@ Task<Result<ReadStepsReply>> StepService::Serve(ReadStepsRequest request) {
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateStreamName(request.stream));
   const Status barrier = co_await context_.group().AwaitReadBarrier();
   ROSTRUM_CO_RETURN_IF_ERROR(barrier);
+  detector_.RecordReader(request.stream);
   co_return ReadSteps(context_.state(), request);
 }
 
@@ -27,6 +28,11 @@ Task<Result<EmptyReply>> StepService::Serve(AwaitStepsRequest request) {
   Notifier& notifier = notifiers_.try_emplace(request.stream, context_.loop()).first->second;
   const Duration wait_time = std::min(request.wait_time, context_.GetFailureTimeout());
   co_await notifier.Wait(context_.loop().MakeDeadline(wait_time));
+  co_return EmptyReply{};
+}
+
+Task<Result<EmptyReply>> StepService::Serve(ReportStepCountRequest request) {
+  if (detector_.AddCount(request)) WakeReaders(request.stream);
   co_return EmptyReply{};
 }
 

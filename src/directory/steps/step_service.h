@@ -6,6 +6,7 @@
 
 #include "base/notifier.h"
 #include "directory/leader_context.h"
+#include "directory/steps/completion_detector.h"
 #include "protocol/step_messages.h"
 
 namespace rostrum {
@@ -14,12 +15,17 @@ namespace rostrum {
 // members send theirs again, and at worst a step is delivered once more.
 class StepService {
  public:
-  explicit StepService(const LeaderContext& context) : context_(context) {}
+  StepService(const LeaderContext& context, LeaderClient& leaders)
+      : context_(context), detector_(context, leaders) {}
 
   Task<Result<ReadStepsReply>> Serve(ReadStepsRequest request);
   Task<Result<EmptyReply>> Serve(AwaitStepsRequest request);
+  Task<Result<EmptyReply>> Serve(ReportStepCountRequest request);
   Task<Result<LeaseStepsRequest::Reply>> Serve(LeaseStepsRequest request);
 
+  void OnCommitApplied(std::string_view stream, int64_t step) {
+    detector_.OnCommitApplied(stream, step);
+  }
   // Call it when the stream's record has changed.
   void WakeReaders(const std::string& stream);
 
@@ -40,6 +46,7 @@ class StepService {
   void RemoveExpiredState();
 
   const LeaderContext& context_;
+  CompletionDetector detector_;
   const TimePoint start_time_ = context_.loop().GetTime();
   uint64_t table_id_ = 0;
   TimePoint next_removal_time_;

@@ -24,7 +24,10 @@ void RunService::OnCommandApplied(const ShardCommand& command) {
   participant_.RecordRetirements();
   if (const auto* commit = std::get_if<CommitRequest>(&command)) {
     // A refused commit is reported too: a shard that has lost its record receives it again.
-    if (commit->metadata.run != 0) participant_.ScheduleReport(GetStreamName(commit->object.name));
+    if (commit->metadata.run == 0) return;
+    const std::string_view stream = GetStreamName(commit->object.name);
+    participant_.ScheduleReport(stream);
+    if (commit->metadata.step) steps_.OnCommitApplied(stream, *commit->metadata.step);
   } else if (const auto* applied = std::get_if<ApplyRunRecordCommand>(&command)) {
     floor_sweeper_.OnRecordApplied(applied->stream);
     steps_.WakeReaders(applied->stream);

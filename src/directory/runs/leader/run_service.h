@@ -18,7 +18,8 @@ class RunService {
         search_(context, leaders),
         coordinator_(context, leaders, search_),
         participant_(context, leaders),
-        floor_sweeper_(context) {}
+        floor_sweeper_(context),
+        steps_(context, leaders) {}
 
   auto Serve(GetRunRequest request) { return coordinator_.GetRun(std::move(request)); }
   auto Serve(BeginRunRequest request) { return coordinator_.BeginRun(std::move(request)); }
@@ -34,6 +35,7 @@ class RunService {
   Task<Result<EmptyReply>> Serve(ReportStepsRequest request);
   auto Serve(ReadStepsRequest request) { return steps_.Serve(std::move(request)); }
   auto Serve(AwaitStepsRequest request) { return steps_.Serve(std::move(request)); }
+  auto Serve(ReportStepCountRequest request) { return steps_.Serve(std::move(request)); }
   auto Serve(LeaseStepsRequest request) { return steps_.Serve(std::move(request)); }
 
   void OnCommandApplied(const ShardCommand& command);
@@ -49,7 +51,7 @@ class RunService {
   RunCoordinator coordinator_;
   RunParticipant participant_;
   FloorSweeper floor_sweeper_;
-  StepService steps_{context_};
+  StepService steps_;
 };
 
 }  // namespace rostrum

@@ -1,0 +1,38 @@
+// The simulated time from a step's last commit to its delivery.
+#include "protocol/step_session_messages.h"
+#include "simulation/runs/run_fixture.h"
+
+namespace rostrum {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(StepDeliveryTest, WaitingReaderDoesNotWaitForTheRunsRecord) {
+  constexpr uint32_t kNameCount = 24;
+  RunSpace space;
+  space.CreateStream({});
+  ASSERT_TRUE(space.BeginRun(kNameCount).ok());
+  session::PollStepRequest poll{
+      .member = {"s"}, .cursor = *space.Call(session::BeginStepsRequest{"s"}), .wait_time = 2s};
+  for (int64_t step = 0; step < 10; ++step) {
+    const Future<Result<session::PollStepRequest::Reply>> reply(space.loop);
+    TaskGroup tasks;
+    tasks.Spawn(ResolveFuture(space.StartCall(poll, 1), reply));
+    space.loop.RunFor(50ms);
+    std::vector<Task<Result<session::PutReply>>> puts;
+    for (uint32_t rank = 0; rank < kNameCount; ++rank) {
+      puts.push_back(space.StartCall(space.MakePut(rank, step, 1), rank % space.sessions.size()));
+    }
+    space.loop.RunTask(RunAll(space.loop, std::move(puts)));
+    const TimePoint commit_time = space.loop.GetTime();
+    ASSERT_TRUE(space.loop.RunTask(reply.Wait(commit_time + 10s)));
+    const Duration delay = space.loop.GetTime() - commit_time;
+    // It takes about 10 messages of at most 0.25 ms. Each of the record's rate limits is 5 ms.
+    EXPECT_LT(delay, 4ms) << "step " << step;
+    ASSERT_EQ(reply.GetValue()->step.value().key.step, step);
+    poll.cursor = reply.GetValue()->cursor;
+  }
+}
+
+}  // namespace
+}  // namespace rostrum
