@@ -10,7 +10,7 @@ import pytest
 
 from disk_faults import build_library
 from failure_logs import collect_logs
-from harness import PRESET, SOURCE_DIRECTORY, TEST_DIRECTORY, Cluster, run_program
+from harness import PRESET, SOURCE_DIRECTORY, TEST_DIRECTORY, Cluster, remove_directory, run_program
 from mounts import mount_tmpfs
 from shaped_network import enter_empty_network, enter_private_namespaces, open_shaped_network
 from virtual_hosts import VirtualSite, can_create_hosts
@@ -27,8 +27,8 @@ def pytest_configure():
 def create_test_directory(on_tmpfs=False):
     """Yield a directory for nodes. Without the right to mount, `on_tmpfs` has no effect."""
     with contextlib.ExitStack() as cleanup:
-        temporary = tempfile.TemporaryDirectory(prefix="rostrum-test-", dir=TEST_DIRECTORY)
-        directory = Path(cleanup.enter_context(temporary))
+        directory = Path(tempfile.mkdtemp(prefix="rostrum-test-", dir=TEST_DIRECTORY))
+        cleanup.callback(remove_directory, directory)
         if on_tmpfs and can_create_hosts():
             cleanup.enter_context(mount_tmpfs(directory))
         _open_directories.append(directory)

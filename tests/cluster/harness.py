@@ -121,6 +121,16 @@ def wait_until(condition, timeout=60, description="the condition"):
     return value
 
 
+def remove_directory(path):
+    """Delete a tree in which running or dying processes can still create and delete files."""
+
+    def is_removed():
+        shutil.rmtree(path, ignore_errors=True)
+        return not path.exists()
+
+    wait_until(is_removed, description=f"the removal of {path}")
+
+
 class Node:
     """One node. `options` (of `rostrum node`) and `command_prefix` apply at each start."""
 

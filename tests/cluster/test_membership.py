@@ -2,14 +2,13 @@
 
 import concurrent.futures
 import re
-import shutil
 import sys
 from pathlib import Path
 
 import pytest
 
 import rostrum
-from harness import make_environment, spawn_process
+from harness import make_environment, remove_directory, spawn_process
 from restarts import copy_space_directory
 from versions import check_versions, list_voters, put_versions, wait_for_protection
 
@@ -121,7 +120,7 @@ def test_status_shows_live_nodes_and_their_problems_after_many_deaths(start_clus
     for node in replaced_nodes:
         node.kill()
     wait_for_protection(cluster, replaced_nodes)
-    shutil.rmtree(*last_node.data_directory.rglob("spill"))
+    remove_directory(*last_node.data_directory.rglob("spill"))
     cluster.wait_until(lambda: last_node.get_status()["disk_error"])
 
     report = cluster.run_cli("status").stdout

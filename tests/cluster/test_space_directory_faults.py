@@ -6,6 +6,7 @@ import shutil
 import signal
 import time
 
+from harness import remove_directory
 from mounts import exhaust_inodes, freeze_filesystem, mount_ext4
 from payloads import MIB
 from versions import check_versions, put_versions, wait_for_protection
@@ -62,7 +63,7 @@ def test_nodes_flush_and_exit_once_the_space_directory_is_deleted(start_cluster)
     cluster = start_cluster(3, failure_timeout="2s")
     versions = put_versions(cluster.connect())
     backup = shutil.copytree(cluster.space, cluster.directory / "backup")
-    shutil.rmtree(cluster.space)
+    remove_directory(cluster.space)
     for node in cluster.nodes:
         assert node.wait_for_exit(30) == 0
         assert "was removed" in node.read_log()
@@ -91,7 +92,7 @@ def test_node_of_a_deleted_space_directory_reports_a_failed_flush(create_cluster
     node.command_prefix = ["env", f"LD_PRELOAD={fault_library}", f"SPILL_FAULT_FILE={fault_file}"]
     put_versions(cluster.start().connect("n0"))
     fault_file.write_text("full")
-    shutil.rmtree(cluster.space)
+    remove_directory(cluster.space)
     assert [node.wait_for_exit(30) == 0 for node in cluster.nodes] == [False, True, True]
 
 
@@ -131,7 +132,7 @@ def test_slow_node_of_a_discarded_space_does_not_delete_the_next_one(create_clus
 
 def test_node_of_a_replaced_space_records_no_flush_in_the_next_one(start_cluster):
     cluster = start_cluster(3, failure_timeout="20s")
-    shutil.rmtree(cluster.space)
+    remove_directory(cluster.space)
     cluster.run_cli("create")
     os.kill(cluster.nodes[0].pid, signal.SIGTERM)
     cluster.nodes[0].wait_for_exit()

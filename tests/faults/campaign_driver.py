@@ -4,11 +4,10 @@ The simulation and the training each run under `rostrum run` and mpirun, with a 
 """
 
 import json
-import shutil
 from pathlib import Path
 
 from client_programs import SYSTEM_PYTHON
-from harness import wait_until
+from harness import remove_directory, wait_until
 from virtual_hosts import MPI_VARIABLES
 
 PROGRAMS = Path(__file__).parent / "campaign"
@@ -118,7 +117,7 @@ class Campaign:
     def reboot_host(self, host, has_empty_disk):
         if has_empty_disk:
             (directory,) = self.site.directory.glob(f"data/{host.name}.*")
-            shutil.rmtree(directory)
+            remove_directory(directory)
         host = self.site.reboot_host(host)
         self.site.start_sshd(host)
         host.run("rostrum", "up")

@@ -1,11 +1,9 @@
 """A node does not repeat its flush into a deleted directory."""
 
-import shutil
-
 import pytest
 
 import rostrum
-from harness import find_processes, run_cli, wait_until
+from harness import find_processes, remove_directory, run_cli, wait_until
 
 
 @pytest.mark.parametrize("names", [["space", "data"], ["space"]], ids=["with_data", "control"])
@@ -17,5 +15,5 @@ def test_nodes_exit_after_the_deletion(disk_directory, names):
         client.put("field/0", bytes(1 << 20))
     assert len(find_processes(space)) == 3
     for name in names:
-        shutil.rmtree(disk_directory / name)
+        remove_directory(disk_directory / name)
     wait_until(lambda: not find_processes(space), 40, "the exit of the nodes")

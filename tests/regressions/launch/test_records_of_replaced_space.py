@@ -1,8 +1,6 @@
 """The exiting nodes of a deleted space leave the records of the next space alone."""
 
-import shutil
-
-from harness import find_processes, run_cli, wait_until
+from harness import find_processes, remove_directory, run_cli, wait_until
 from local_space import kill_nodes_on_exit
 
 
@@ -18,4 +16,4 @@ def check_nodes_can_be_managed(directory, delete_space):
 
 
 def test_up_and_stop_work_in_a_replaced_space_directory(disk_directory):
-    check_nodes_can_be_managed(disk_directory, shutil.rmtree)
+    check_nodes_can_be_managed(disk_directory, remove_directory)
