@@ -19,6 +19,8 @@ _open_directories = []
 
 
 def pytest_configure():
+    # Importing NumPy would otherwise start a thread on every core, which spins for 0.1 s.
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
     if can_create_hosts():
         enter_private_namespaces()
 

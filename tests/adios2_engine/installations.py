@@ -33,7 +33,6 @@ MPI_VARIABLES = {
     "FI_TCP_IFACE": "lo",
     "UCX_TLS": "self,sm",
     "OMP_NUM_THREADS": "1",
-    "OPENBLAS_NUM_THREADS": "1",
 }
 
 

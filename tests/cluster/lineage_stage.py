@@ -28,7 +28,7 @@ class LineageStage:
         self._seed = cluster.connect("n0").put(f"{stream}_seed", stream.encode())
 
     def start_worker(self, node, code=None):
-        environment = make_environment(self.cluster.space) | {"OPENBLAS_NUM_THREADS": "1"}
+        environment = make_environment(self.cluster.space)
         command = [sys.executable, __file__, node, code or self.code]
         self.workers.append(spawn_process(command, env=environment))
         return self.workers[-1]

@@ -95,7 +95,7 @@ class CheckedRun:
             config = json.dumps(self._config | paths | placement)
             self.workers[index] = spawn_process(
                 [*node.command_prefix, sys.executable, workload.__file__, config],
-                env=make_environment(self.cluster.space) | {"OPENBLAS_NUM_THREADS": "1"},
+                env=make_environment(self.cluster.space),
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
             )

@@ -30,8 +30,7 @@ def crash_marker(tmp_path):
 def command_workers(space, tmp_path, crash_marker):
     command = [EXECUTABLE, "worker", f"--space={space.cluster.space}", f"--recipe={RECIPE}"]
     program = [sys.executable, recipe_program.__file__, crash_marker]
-    environment = make_environment(space.cluster.space)
-    environment |= {"TMPDIR": str(tmp_path), "OPENBLAS_NUM_THREADS": "1"}
+    environment = make_environment(space.cluster.space) | {"TMPDIR": str(tmp_path)}
     workers = [
         spawn_process([*command, f"--node={node}", "--", *program], env=environment)
         for node in ("n1", "n2")

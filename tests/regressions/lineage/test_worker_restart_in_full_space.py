@@ -36,7 +36,7 @@ def check_readable(start_cluster, request, transport, size, names):
     cluster = start_cluster(3, rack_count=3, ram="16MiB", disk="16MiB")
 
     def start_worker(node, worker_transport):
-        environment = make_environment(cluster.space) | {"OPENBLAS_NUM_THREADS": "1"}
+        environment = make_environment(cluster.space)
         command = [sys.executable, __file__, node.name, worker_transport]
         worker = spawn_process(command, env=environment)
         request.addfinalizer(worker.wait)
