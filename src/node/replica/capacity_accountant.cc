@@ -14,9 +14,14 @@ bool AddsReplica(const ReplicateVersionRequest& request) {
 
 }  // namespace
 
-CapacityAccountant::CapacityAccountant(Rpc& rpc, ClusterView& view, Store& store,
-                                       const ReplicaClaims& claims)
-    : rpc_(rpc), view_(view), store_(store), claims_(claims), handlers_(rpc.dispatcher()) {
+CapacityAccountant::CapacityAccountant(Rpc& rpc, ClusterView& view, LeaderClient& leaders,
+                                       Store& store, const ReplicaClaims& claims)
+    : rpc_(rpc),
+      view_(view),
+      leaders_(leaders),
+      store_(store),
+      claims_(claims),
+      handlers_(rpc.dispatcher()) {
   store_.SetDurableStreamFilter([this](std::string_view stream) {
     return view_.map().GetProtection(stream).durability == Durability::kDisk;
   });
@@ -43,23 +48,36 @@ CopyOptions CapacityAccountant::GetCopyOptions(const ReplicateVersionRequest& re
 void CapacityAccountant::RecordReplica(const ReplicateVersionRequest& request) {
   const VersionRecord& record = request.record;
   if (!record.relies_on_lineage) return;
-  if (!AddsReplica(request)) {
+  if (!AddsReplica(request))
     store_.SetMissingReplicaCount(record.object.id, GetCopyOptions(request).missing_replica_count);
-    return;
-  }
   // Otherwise puts would take the holder's capacity while the replica takes that of repair here.
   const CapacityUsage usage = store_.GetCapacityUsage();
-  if (usage.used_bytes > usage.limit_bytes || usage.used_copy_count > usage.limit_copy_count)
-    return;
-  const auto first_holder = std::ranges::find_if(
-      record.replicas, [&](const ReplicaId& id) { return id.node != view_.local_node(); });
-  const auto missing_count = static_cast<uint32_t>(SubtractSaturating(
-      view_.map().GetProtection(record.object.name).replica_count, record.replicas.size() + 1));
-  // One holder suffices to count what is still missing.
-  for (const ReplicaId& replica : record.replicas) {
-    const bool is_first = first_holder != record.replicas.end() && replica == *first_holder;
-    rpc_.Send(replica.node, MissingReplicasNotice{record.object.id, is_first ? missing_count : 0});
-  }
+  if (usage.used_bytes <= usage.limit_bytes && usage.used_copy_count <= usage.limit_copy_count)
+    releases_.Spawn(ReleaseMissingReplicas(record));
+}
+
+// The request does not say who holds the version now: its conversion can begin during a move, whose
+// source then stays, and a move can end during its conversion.
+Task<> CapacityAccountant::ReleaseMissingReplicas(VersionRecord requested_record) {
+  const ObjectDescriptor& object = requested_record.object;
+  // The id also finds a retired version that lineage pins.
+  LookupRequest lookup{.name = object.name,
+                       .selector = {.version = requested_record.version},
+                       .pinned_input = object.id,
+                       .is_background = true};
+  const TimePoint deadline = rpc_.loop().MakeDeadline(8 * view_.settings().failure_timeout);
+  Result<VersionRecord> record = co_await leaders_.CallShard(lookup, deadline);
+  if (!record.ok() || record->object.id != object.id) co_return;
+  std::vector<ReplicaId>& holders = record->replicas;
+  std::erase_if(holders, [this](const ReplicaId& holder) {
+    return !view_.map().IsLive(holder.node, holder.incarnation);
+  });
+  if (holders.size() <= requested_record.replicas.size()) co_return;
+  auto missing_count = static_cast<uint32_t>(
+      SubtractSaturating(view_.map().GetProtection(object.name).replica_count, holders.size()));
+  // The oldest holder suffices to count what is still missing.
+  for (const ReplicaId& holder : holders)
+    rpc_.Send(holder.node, MissingReplicasNotice{object.id, std::exchange(missing_count, 0)});
 }
 
 Task<> CapacityAccountant::FollowMap() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/leader_client.h"
 #include "net/rpc.h"
 #include "node/replica/replica_claims.h"
 #include "protocol/admission_messages.h"
@@ -14,7 +15,8 @@ namespace rostrum {
 // replicas that the space can come to need.
 class CapacityAccountant {
  public:
-  CapacityAccountant(Rpc& rpc, ClusterView& view, Store& store, const ReplicaClaims& claims);
+  CapacityAccountant(Rpc& rpc, ClusterView& view, LeaderClient& leaders, Store& store,
+                     const ReplicaClaims& claims);
   ~CapacityAccountant() { store_.SetDurableStreamFilter(nullptr); }
 
   CopyOptions GetCopyOptions(const ReplicateVersionRequest& request) const;
@@ -23,13 +25,17 @@ class CapacityAccountant {
 
  private:
   Task<> FollowMap();
+  // Lowers the holders' counts if the version has more replicas than `requested_record` lists.
+  Task<> ReleaseMissingReplicas(VersionRecord requested_record);
   Result<EmptyReply> HandleCheckCapacity(const CheckCapacityRequest& request);
 
   Rpc& rpc_;
   ClusterView& view_;
+  LeaderClient& leaders_;
   Store& store_;
   const ReplicaClaims& claims_;
   TaskGroup map_follower_;
+  TaskGroup releases_;
   RpcHandlers handlers_;
 };
 

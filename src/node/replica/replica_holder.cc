@@ -34,7 +34,7 @@ class ReplicaService final : public ReplicaHolder {
         overflow_(rpc, view, leaders, store, claims_),
         relocator_(loop_, view, store, claims_, overflow_),
         rebalancer_(loop_, view, store, claims_, overflow_),
-        accountant_(rpc, view, store, claims_),
+        accountant_(rpc, view, leaders, store, claims_),
         receiver_(rpc, view, store, transfer, claims_, verifier_, relocator_, rebalancer_,
                   inline_counters),
         flusher_(rpc, view, store, claims_),
