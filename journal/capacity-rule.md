@@ -102,10 +102,7 @@ The dynamic thresholds stay. A fixed pool of an eighth, which each stream may ha
 That was not enough for rolling kills, which still took a space of three nodes to 103% of its limits in six rounds. Repair left one node far above its limit and two at
 three quarters, where rebalancing stopped, and puts then filled those two. A node above its limit now fills the others up to theirs.
 
-What remains: if nodes in *f* + 1 domains join or return empty before that has finished, puts compete with it for them. Three nodes that were killed 3 s apart beside
-waiting producers reached 105% of their limits after 6 kills, and 108% after 42 and after 72; repair is safe up to 107%. `ReserveTest` has that as an expected failure.
-A restarted node could count its stored level as used for some time, but no time suits both a large excess and a node whose versions have retired meanwhile.
-A space-wide count would close it, which every put near the limit would have to fetch from all shards.
+Nodes that return empty before that has finished need [a floor under their usage](joined-nodes-in-a-full-space.md).
 
 ## Shared filesystems
 

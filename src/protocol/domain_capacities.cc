@@ -68,6 +68,26 @@ uint64_t FindMaxCountedCapacity(std::vector<uint64_t> capacities, uint32_t toler
   return capacities[std::min(2 * size_t{tolerated_failures}, capacities.size() - 1)];
 }
 
+double GetLimitFraction(const ClusterMap& map, NodeId node, CapacityResource resource) {
+  const NodeEntry* own_entry = map.FindNode(node);
+  const uint64_t own_capacity = own_entry ? GetResourceCapacity(own_entry->capacity, resource) : 0;
+  if (own_capacity == 0) return 0;
+  const DomainCapacities members =
+      SumDomainCapacities(map, *own_entry, resource, CountedNodes::kMembers);
+  const uint64_t unit = FindMaxCountedCapacity(ListCapacities(members), map.tolerated_failures);
+  const auto get_counted_part = [&](DomainId domain, uint64_t capacity) {
+    const uint64_t total = members.at(domain);
+    return static_cast<double>(capacity) *
+           (total <= unit ? 1 : static_cast<double>(unit) / static_cast<double>(total));
+  };
+  double live_total = 0;
+  for (const auto& [domain, capacity] :
+       SumDomainCapacities(map, *own_entry, resource, CountedNodes::kUp)) {
+    live_total += get_counted_part(domain, capacity);
+  }
+  return get_counted_part(own_entry->domain, own_capacity) / live_total;
+}
+
 std::string DescribeLimitingDomain(const ClusterMap& map, NodeId own_node, Durability durability) {
   const NodeEntry* own_entry = map.FindNode(own_node);
   if (own_entry == nullptr) return "";

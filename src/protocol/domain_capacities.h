@@ -29,6 +29,9 @@ std::vector<uint64_t> ListCapacities(const DomainCapacities& totals);
 // The other domains cannot replace what a domain has beyond it.
 uint64_t FindMaxCountedCapacity(std::vector<uint64_t> capacities, uint32_t tolerated_failures);
 
+// Returns the part that `node` has of the sum of the live nodes' limits of puts.
+double GetLimitFraction(const ClusterMap& map, NodeId node, CapacityResource resource);
+
 // Returns a clause for a backpressure message, with a leading "; ", for the first resource of which
 // a smaller domain makes over an eighth of the largest one unusable. It is empty if there is none.
 std::string DescribeLimitingDomain(const ClusterMap& map, NodeId own_node, Durability durability);

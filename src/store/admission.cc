@@ -42,9 +42,11 @@ uint64_t GetRepairReserve(const ResourceRequest& request, const ResourceState& s
   if (request.purpose == CopyPurpose::kAwaitedRegeneration) return state.peer_used / 64;
   if (request.purpose == CopyPurpose::kRegeneration) return state.peer_used / 16;
   if (request.purpose == CopyPurpose::kConversion) return state.peer_used / 8;
-  // A stream that is alone on the node has left more, which the others may have taken.
+  // A stream that is alone on the node has left more, which the others may have taken. More than
+  // it has left of the limit would keep repair from what the puts of lagging names have admitted.
   const uint64_t stream_reserve =
-      std::max(state.stream_used / 8, std::min(request.extra_reserve, state.stream_used / 5));
+      std::max(std::min(state.stream_used, GetStreamLimit(state.limit)) / 8,
+               std::min(request.extra_reserve, state.stream_used / 5));
   return std::max({state.peer_used / 16, std::min(request.granularity, state.peer_used / 8),
                    SubtractSaturating(stream_reserve, state.used - state.stream_used)});
 }
@@ -67,7 +69,7 @@ bool IsAdmitted(const ResourceRequest& request, const ResourceState& state) {
            request.size + GetRepairReserve(request, state) <= state.free;
   }
   if (request.purpose == CopyPurpose::kRebalancing) {
-    return static_cast<double>(state.used + request.size) <=
+    return static_cast<double>(state.used - state.owed + request.size) <=
                kRebalancedShare * static_cast<double>(state.limit) &&
            IsPutAdmitted(request, state);
   }
@@ -88,6 +90,13 @@ bool ReserveUsage::RecordPut(const ResourceState& state, uint64_t size) {
   if (new_used <= used) return false;
   *this = {std::max(max_limit, state.limit), new_used};
   return true;
+}
+
+void ReserveUsage::RecordSpaceLevel(uint64_t level, uint64_t limit, bool is_unknown) {
+  const uint64_t put_level = SubtractSaturating(used, SubtractSaturating(max_limit, limit));
+  if (!is_unknown && level >= std::min(put_level, limit)) return;
+  *this = {};
+  RecordPut({.limit = limit}, std::min(level, limit));
 }
 
 void ReserveUsage::RecordRelease(uint64_t size) {

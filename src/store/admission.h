@@ -32,6 +32,7 @@ inline constexpr double kRebalancedShare = 0.75;
 struct ResourceState {
   uint64_t limit = 0;   // Of puts. See protocol/usable_capacity.h.
   uint64_t used = 0;    // Includes the replicas that versions with lineage lack.
+  uint64_t owed = 0;    // The part of `used` that the node does not hold. See UsageFloor.
   uint64_t excess = 0;  // The part of `used` that does not count against the next stage's reserve.
   uint64_t free = 0;    // What the node can still store, regardless of `limit`.
   uint64_t stream_used = 0;
@@ -63,6 +64,9 @@ struct ReserveUsage {
   // `state` precedes the put. Returns false if nothing changes.
   bool RecordPut(const ResourceState& state, uint64_t size);
   void RecordRelease(uint64_t size);
+  // The space's versions would fill an average node to `level`. A failure raises that too, so it
+  // replaces a lower usage only if `is_unknown`.
+  void RecordSpaceLevel(uint64_t level, uint64_t limit, bool is_unknown);
 
   bool operator==(const ReserveUsage&) const = default;
 

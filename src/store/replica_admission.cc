@@ -30,7 +30,76 @@ ResourceRequest MakeResourceRequest(const CopyOptions& options, uint64_t size,
           .extra_reserve = size * std::min(options.run_reserve_count, stream_used / size)};
 }
 
+std::string DescribeUsage(const ResourceState& state, const auto& format_amount) {
+  if (state.owed == 0) return format_amount(state.used);
+  return fmt::format("{} (and keeps {} for its share of the space, since it has joined)",
+                     format_amount(state.used - state.owed), format_amount(state.owed));
+}
+
 }  // namespace
+
+bool ReplicaAdmission::SetSpaceDemand(SpaceDemand demand) {
+  const ResourceState bytes = GetByteState({}, CopyPurpose::kRepair);
+  const ResourceState disk_bytes = GetDiskState({}, /*length=*/0, CopyPurpose::kRepair);
+  const ResourceState copy_count = GetCopyCountState({}, CopyPurpose::kRepair);
+  UsageFloors& floors = floors_ ? *floors_ : floors_.emplace();
+  // How much a block exceeds its object depends on how many are synced together. A durable replica
+  // that is not written yet would count without it.
+  const StreamHolding durable = SumDurableHoldings();
+  if (durable.copy_count > 0 &&
+      GetUnwrittenBytes() <= table_.charged().byte_count - durable.byte_count) {
+    floors.block_overhead =
+        SubtractSaturating(disk_bytes.used, durable.byte_count) / durable.copy_count;
+  }
+  const auto get_bytes = [](std::string_view /*name*/, const StreamDemand& stream) {
+    return stream.mean_footprint;
+  };
+  const auto get_length = [&](std::string_view name, const StreamDemand& stream) {
+    return IsDurable(name) ? stream.mean_footprint + floors.block_overhead : 0;
+  };
+  const auto get_count = [](std::string_view /*name*/, const StreamDemand& /*stream*/) {
+    return uint64_t{1};
+  };
+  const uint64_t incoming_bytes = table_.incoming_bytes();
+  floors.bytes.SetDemand(demand, demand.byte_fraction, get_bytes, bytes.used, incoming_bytes);
+  floors.disk_bytes.SetDemand(demand, demand.disk_fraction, get_length, disk_bytes.used,
+                              incoming_bytes);
+  floors.copy_count.SetDemand(demand, demand.copy_count_fraction, get_count, copy_count.used,
+                              /*incoming=*/0);
+  floors.request_update = std::move(demand.request_update);
+  floors.has_demand = true;
+  if (!demand.is_complete) return true;
+  ReserveUsages usages = reserve_.usages();
+  const bool is_unknown = std::exchange(has_unknown_reserve_usages_, false);
+  usages.bytes.RecordSpaceLevel(floors.bytes.share(), bytes.limit, is_unknown);
+  usages.disk_bytes.RecordSpaceLevel(floors.disk_bytes.share(), disk_bytes.limit, is_unknown);
+  usages.copy_count.RecordSpaceLevel(floors.copy_count.share(), copy_count.limit, is_unknown);
+  reserve_.SetUsages(usages);
+  if (!floors.bytes.IsNeeded(bytes.limit) && !floors.disk_bytes.IsNeeded(disk_bytes.limit) &&
+      !floors.copy_count.IsNeeded(copy_count.limit)) {
+    ClearSpaceDemand();
+  }
+  return floors_.has_value();
+}
+
+void ReplicaAdmission::ClearSpaceDemand() {
+  has_unknown_reserve_usages_ = false;
+  floors_.reset();
+}
+
+// A move that no limit forces would free the capacity of its source for puts.
+bool ReplicaAdmission::HasFloorFor(CopyPurpose purpose) const {
+  return floors_ && (IsPutPurpose(purpose) || purpose == CopyPurpose::kOverflow ||
+                     purpose == CopyPurpose::kRebalancing);
+}
+
+// The first demand can take an election, which need not delay a few puts.
+bool ReplicaAdmission::HasUsedInitialAllowance() const {
+  if (floors_->has_demand) return false;
+  const CapacityUsage usage = GetCapacityUsage();
+  return floors_->bytes.put_total() > usage.limit_bytes / 16 ||
+         floors_->copy_count.put_total() > usage.limit_copy_count / 16;
+}
 
 Status ReplicaAdmission::AdmitReplica(const ObjectDescriptor& object, const CopyOptions& options) {
   constexpr size_t kMaxDeliveryBacklog = 2;
@@ -61,6 +130,9 @@ Status ReplicaAdmission::AdmitReplica(const ObjectDescriptor& object, const Copy
 
 std::string ReplicaAdmission::FindExceededLimit(const ObjectDescriptor& object,
                                                 const CopyOptions& options) const {
+  if (floors_) floors_->request_update();
+  if (HasFloorFor(options.purpose) && HasUsedInitialAllowance())
+    return "has just joined, and the shards have not told it yet how full the space is";
   const std::string_view stream = GetStreamName(object.name);
   std::string limit = CheckCopyCount(stream, options);
   if (limit.empty()) limit = CheckBytes(stream, Arena::GetFootprint(object), options);
@@ -72,14 +144,14 @@ std::string ReplicaAdmission::FindExceededLimit(const ObjectDescriptor& object,
 bool ReplicaAdmission::IsAdmittedAmongStreams(const ResourceRequest& request, ResourceState& state,
                                               const auto& get_used) const {
   constexpr size_t kMaxStreamCount = 4096;  // Every name without '/' is a stream (I13).
-  state.peer_used = state.used;
+  const uint64_t min_peer_used = std::exchange(state.peer_used, state.used);
   if (IsAdmitted(request, state)) return true;
   uint64_t total = 0;
   for (size_t count = 0; const auto& [name, holding] : table_.stream_holdings()) {
     if (++count > kMaxStreamCount) break;
     total += std::min(get_used(name, holding), state.stream_used);
   }
-  state.peer_used = std::clamp(total, state.stream_used, state.used);
+  state.peer_used = std::clamp(std::max(total, min_peer_used), state.stream_used, state.used);
   return IsAdmitted(request, state);
 }
 
@@ -100,11 +172,13 @@ uint64_t ReplicaAdmission::GetRetentionReserve(std::string_view stream) const {
   return reserve;
 }
 
-ResourceState ReplicaAdmission::GetCopyCountState(std::string_view stream) const {
+ResourceState ReplicaAdmission::GetCopyCountState(std::string_view stream,
+                                                  CopyPurpose purpose) const {
   ResourceState state{.limit = ApplyShare(shares_.copy_count, max_copy_count_),
                       .used = table_.charged().copy_count,
                       .free = SubtractSaturating(max_copy_count_, table_.replica_count()),
                       .stream_used = table_.GetStreamHolding(stream).copy_count};
+  if (HasFloorFor(purpose)) floors_->copy_count.RaiseUsage(stream, state);
   if (2 * state.used >= state.limit) {
     state.excess =
         reserve_.usages().copy_count.GetExcess(state, state.limit / 9 + GetRetentionReserve({}));
@@ -114,7 +188,7 @@ ResourceState ReplicaAdmission::GetCopyCountState(std::string_view stream) const
 
 std::string ReplicaAdmission::CheckCopyCount(std::string_view stream,
                                              const CopyOptions& options) const {
-  ResourceState state = GetCopyCountState(stream);
+  ResourceState state = GetCopyCountState(stream, options.purpose);
   ResourceRequest request = MakeResourceRequest(options, /*size=*/1, state.stream_used);
   request.granularity = 0;  // One free copy fits any object.
   if (request.replaced_size) request.replaced_size = 1;
@@ -129,13 +203,15 @@ std::string ReplicaAdmission::CheckCopyCount(std::string_view stream,
   return fmt::format(
       "refuses stream {:?}: it holds {} of {} copies, and puts may fill {}, of which some are for "
       "other streams; the limit is --max-copies, which by default follows the memory limit",
-      stream, state.used, max_copy_count_, state.limit);
+      stream, DescribeUsage(state, [](uint64_t count) { return std::to_string(count); }),
+      max_copy_count_, state.limit);
 }
 
-ResourceState ReplicaAdmission::GetByteState(std::string_view stream) const {
+ResourceState ReplicaAdmission::GetByteState(std::string_view stream, CopyPurpose purpose) const {
   ResourceState state{.limit = ApplyShare(shares_.bytes, GetNodeCapacity()),
                       .used = table_.charged().byte_count,
                       .stream_used = table_.GetStreamHolding(stream).byte_count};
+  if (HasFloorFor(purpose)) floors_->bytes.RaiseUsage(stream, state);
   state.excess =
       reserve_.usages().bytes.GetExcess(state, std::max(state.limit / 9, 3 * GetMeanObjectBytes()));
   return state;
@@ -143,7 +219,7 @@ ResourceState ReplicaAdmission::GetByteState(std::string_view stream) const {
 
 std::string ReplicaAdmission::CheckBytes(std::string_view stream, uint64_t size,
                                          const CopyOptions& options) const {
-  ResourceState state = GetByteState(stream);
+  ResourceState state = GetByteState(stream, options.purpose);
   state.free = GetFreeBytesFor(stream, size, options.purpose);
   const auto get_bytes = [](std::string_view /*name*/, const StreamHolding& holding) {
     return holding.byte_count;
@@ -158,17 +234,26 @@ std::string ReplicaAdmission::CheckBytes(std::string_view stream, uint64_t size,
   return fmt::format(
       "refuses {} for stream {:?}: it holds {}, puts may fill {}, and it has {} free, of which "
       "some is for other streams; the limit is --ram and {}",
-      FormatSize(size), stream, FormatSize(state.used), FormatSize(state.limit),
+      FormatSize(size), stream, DescribeUsage(state, FormatSize), FormatSize(state.limit),
       FormatSize(state.free), DescribeDiskLimit());
 }
 
-// Other replicas can move to RAM, so a durable stream competes only with durable ones.
-ResourceState ReplicaAdmission::GetDiskState(std::string_view stream, uint64_t length) const {
-  uint64_t other_bytes = 0;
+StreamHolding ReplicaAdmission::SumDurableHoldings() const {
+  StreamHolding total;
   for (const auto& [name, holding] : table_.stream_holdings()) {
-    if (!is_durable_(name)) other_bytes += holding.byte_count;
+    if (!IsDurable(name)) continue;
+    total.byte_count += holding.byte_count;
+    total.copy_count += holding.copy_count;
   }
-  other_bytes = SubtractSaturating(other_bytes, table_.missing_bytes());
+  return total;
+}
+
+// Other replicas can move to RAM, so a durable stream competes only with durable ones.
+ResourceState ReplicaAdmission::GetDiskState(std::string_view stream, uint64_t length,
+                                             CopyPurpose purpose) const {
+  const StreamHolding durable = SumDurableHoldings();
+  const uint64_t other_bytes =
+      SubtractSaturating(table_.charged().byte_count - durable.byte_count, table_.missing_bytes());
   const uint64_t movable_bytes =
       std::min(SubtractSaturating(other_bytes, GetUnwrittenBytes()), space_.used_bytes());
   // Admitted durable replicas take their disk space only once they are complete.
@@ -177,16 +262,14 @@ ResourceState ReplicaAdmission::GetDiskState(std::string_view stream, uint64_t l
   const bool is_small_stream = holding.byte_count + length <= GetNextStageReserve(length);
   const uint64_t flushed_bytes = is_small_stream ? 0 : space_.GetExcessBytes();
 
-  uint64_t max_durable_bytes = 0;
-  for (const auto& [name, other] : table_.stream_holdings()) {
-    if (is_durable_(name)) max_durable_bytes += EstimateDiskLength(other);
-  }
-  ResourceState state{
-      .limit = ApplyShare(shares_.durable_bytes, space_.GetEffectiveCapacity()),
-      .used = std::min(space_.used_bytes() - movable_bytes + pending_bytes, max_durable_bytes),
-      .free = SubtractSaturating(space_.GetAvailablePackBytes() + movable_bytes,
-                                 pending_bytes + flushed_bytes)};
+  ResourceState state{.limit = ApplyShare(shares_.durable_bytes, space_.GetEffectiveCapacity()),
+                      .used = std::min(space_.used_bytes() - movable_bytes + pending_bytes,
+                                       EstimateDiskLength(durable)),
+                      .free = SubtractSaturating(space_.GetAvailablePackBytes() + movable_bytes,
+                                                 pending_bytes + flushed_bytes)};
   state.stream_used = std::min(EstimateDiskLength(holding), state.used);
+  // Without a durable replica, the floor rests on an upper bound of the blocks' overhead.
+  if (HasFloorFor(purpose) && durable.copy_count > 0) floors_->disk_bytes.RaiseUsage(stream, state);
   state.excess = reserve_.usages().disk_bytes.GetExcess(
       state, std::max(state.limit / 9, 3 * GetMeanObjectBytes()));
   return state;
@@ -199,7 +282,7 @@ std::string ReplicaAdmission::CheckDiskBytes(std::string_view stream, uint64_t l
     return fmt::format("refuses the durable stream {:?}: its disk failed: {}", stream,
                        failure.message());
   }
-  ResourceState state = GetDiskState(stream, length);
+  ResourceState state = GetDiskState(stream, length, options.purpose);
   const auto get_length = [this](std::string_view name, const StreamHolding& other) {
     return is_durable_(name) ? EstimateDiskLength(other) : 0;
   };
@@ -210,7 +293,7 @@ std::string ReplicaAdmission::CheckDiskBytes(std::string_view stream, uint64_t l
   return fmt::format(
       "refuses {} for the durable stream {:?}: its disk holds {} of such streams, puts may fill "
       "{}, and it has {} free, of which some is for other streams; the limit is {}",
-      FormatSize(length), stream, FormatSize(state.used), FormatSize(state.limit),
+      FormatSize(length), stream, DescribeUsage(state, FormatSize), FormatSize(state.limit),
       FormatSize(state.free), DescribeDiskLimit());
 }
 
@@ -218,12 +301,19 @@ void ReplicaAdmission::RecordPut(StoredCopy& copy) {
   const std::string_view stream = GetStreamName(copy.GetDescriptor().name);
   const StreamHolding charge = CopyTable::GetCharge(copy);
   ReserveUsages usages = reserve_.usages();
-  copy.releases_bytes = usages.bytes.RecordPut(GetByteState(stream), charge.byte_count);
+  constexpr CopyPurpose kPurpose = CopyPurpose::kPut;
+  copy.releases_bytes = usages.bytes.RecordPut(GetByteState(stream, kPurpose), charge.byte_count);
   copy.releases_copy_count =
-      usages.copy_count.RecordPut(GetCopyCountState(stream), charge.copy_count);
+      usages.copy_count.RecordPut(GetCopyCountState(stream, kPurpose), charge.copy_count);
   if (IsDurable(stream)) {
     const uint64_t length = BlockLayout(copy.GetDescriptor()).GetLength();
-    copy.releases_disk_bytes = usages.disk_bytes.RecordPut(GetDiskState(stream, length), length);
+    copy.releases_disk_bytes =
+        usages.disk_bytes.RecordPut(GetDiskState(stream, length, kPurpose), length);
+    if (floors_) floors_->disk_bytes.RecordPut(stream, length);
+  }
+  if (floors_) {
+    floors_->bytes.RecordPut(stream, charge.byte_count);
+    floors_->copy_count.RecordPut(stream, charge.copy_count);
   }
   reserve_.SetUsages(usages);
 }
@@ -236,6 +326,7 @@ void ReplicaAdmission::RecordDrop(StoredCopy& copy, bool has_retired) const {
 }
 
 void ReplicaAdmission::RecordRemoval(StoredCopy& copy) {
+  if (floors_) floors_->request_update();
   const StreamHolding charge = CopyTable::GetCharge(copy);
   ReserveUsages usages = reserve_.usages();
   if (copy.releases_bytes) usages.bytes.RecordRelease(charge.byte_count);

@@ -12,6 +12,16 @@
 
 namespace rostrum {
 
+// The state of a node that has joined a running space. See usage_floor.h.
+struct UsageFloors {
+  UsageFloor bytes;
+  UsageFloor disk_bytes;
+  UsageFloor copy_count;
+  uint64_t block_overhead = 2 * kSectorBytes;  // An upper bound, until it has been measured.
+  bool has_demand = false;
+  std::function<void()> request_update = [] {};  // See SpaceDemand.
+};
+
 // Applies the rule of store/admission.h to each of a node's resources. No call waits.
 class ReplicaAdmission {
  public:
@@ -32,6 +42,13 @@ class ReplicaAdmission {
   void set_durable_stream_filter(Store::StreamFilter filter) { is_durable_ = std::move(filter); }
   void set_retained_counts(Store::RetainedCounts counts) { retained_counts_ = std::move(counts); }
   uint64_t max_copy_count() const { return max_copy_count_; }
+
+  // Store documents these three.
+  void ExpectSpaceDemand() { floors_ = UsageFloors(); }
+  bool SetSpaceDemand(SpaceDemand demand);
+  void ClearSpaceDemand();
+  // Call it if the node has started without spill files.
+  void RecordEmptyStart() { has_unknown_reserve_usages_ = reserve_.usages() == ReserveUsages(); }
 
   // Fails with kBackpressure.
   Status AdmitReplica(const ObjectDescriptor& object, const CopyOptions& options);
@@ -64,11 +81,15 @@ class ReplicaAdmission {
     TimePoint expiry_time;
   };
 
-  // These set neither `peer_used` nor, for bytes, `free`. `length` is what the replica takes on
-  // disk.
-  ResourceState GetCopyCountState(std::string_view stream) const;
-  ResourceState GetByteState(std::string_view stream) const;
-  ResourceState GetDiskState(std::string_view stream, uint64_t length) const;
+  // These set `peer_used` only to a lower bound, and no `free` for bytes. `length` is what the
+  // replica takes on disk.
+  ResourceState GetCopyCountState(std::string_view stream, CopyPurpose purpose) const;
+  ResourceState GetByteState(std::string_view stream, CopyPurpose purpose) const;
+  ResourceState GetDiskState(std::string_view stream, uint64_t length, CopyPurpose purpose) const;
+  StreamHolding SumDurableHoldings() const;
+  // True if the UsageFloors apply.
+  bool HasFloorFor(CopyPurpose purpose) const;
+  bool HasUsedInitialAllowance() const;
   bool IsDurable(std::string_view stream) const { return is_durable_ && is_durable_(stream); }
 
   // See FindExceededLimit.
@@ -105,6 +126,9 @@ class ReplicaAdmission {
   Store::StreamFilter is_durable_;
   Store::RetainedCounts retained_counts_;
   std::optional<Refusal> last_refusal_;
+  std::optional<UsageFloors> floors_;
+  // A new disk does not know how far puts have filled the space, and would renew the reserve.
+  bool has_unknown_reserve_usages_ = false;
 };
 
 }  // namespace rostrum

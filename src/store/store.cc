@@ -65,6 +65,7 @@ class TieredStore final : public Store {
   ~TieredStore() override { handle_->Close(); }
 
   void StartRecovery(std::vector<SpillFileInfo> files, const FreeSpace& free_space) {
+    if (files.empty()) admission_.RecordEmptyStart();
     space_.AddExistingFiles(files, free_space);
     recovery_.StartScan(std::move(files));
   }
@@ -115,6 +116,14 @@ class TieredStore final : public Store {
   CapacityUsage GetCapacityUsage() const override { return admission_.GetCapacityUsage(); }
 
   void SetUsableShares(const UsableShares& shares) override { admission_.SetUsableShares(shares); }
+
+  void ExpectSpaceDemand() override { admission_.ExpectSpaceDemand(); }
+
+  bool SetSpaceDemand(SpaceDemand demand) override {
+    return admission_.SetSpaceDemand(std::move(demand));
+  }
+
+  void ClearSpaceDemand() override { admission_.ClearSpaceDemand(); }
 
   void SetMissingReplicaCount(ObjectId object, uint32_t count) override {
     const std::shared_ptr<StoredCopy> copy = table_.Find(object);

@@ -14,6 +14,7 @@
 #include "protocol/usable_capacity.h"
 #include "store/copy.h"
 #include "store/disk.h"
+#include "store/usage_floor.h"
 
 namespace rostrum {
 
@@ -140,6 +141,11 @@ class Store {
   virtual bool HasCapacityFor(const ObjectDescriptor& object, const CopyOptions& options) const = 0;
   virtual CapacityUsage GetCapacityUsage() const = 0;
   virtual void SetUsableShares(const UsableShares& shares) = 0;
+  // Until the next SetSpaceDemand, puts take only about a sixteenth of their limits.
+  virtual void ExpectSpaceDemand() = 0;
+  // See usage_floor.h. Returns false, and keeps no demand, if the floor is no longer needed.
+  virtual bool SetSpaceDemand(SpaceDemand demand) = 0;
+  virtual void ClearSpaceDemand() = 0;
   // See CopyOptions. It ignores an object of which the store has no replica.
   virtual void SetMissingReplicaCount(ObjectId object, uint32_t count) = 0;
   virtual bool LacksReplicas(const Copy& copy) const = 0;  // True if that count is not 0.

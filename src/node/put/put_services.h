@@ -4,6 +4,7 @@
 #include "cluster/placement.h"
 #include "node/put/consumer_change_router.h"
 #include "node/put/consumer_hints.h"
+#include "node/put/demand_monitor.h"
 #include "node/put/hedge_timeout.h"
 #include "node/put/local_writers.h"
 #include "node/put/progress_router.h"
@@ -35,6 +36,7 @@ struct PutServices {
   ConsumerChangeRouter consumer_changes{rpc};
   PutAdmission admission{loop, view, leaders};
   RetentionAdmission retention{loop, view, leaders, store};
+  DemandMonitor demand{loop, view, leaders, store};
   LocalWriters local_writers{rpc, view};
   HedgeTimeout hedge{view.settings()};
   ProgressRouter progress_router{rpc, leaders.watcher()};

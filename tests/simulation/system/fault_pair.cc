@@ -93,6 +93,7 @@ void InjectFailure(SimulatedSpace& space, SimulatedHost& host, Failure failure) 
     case Failure::kReplace:
       space.CrashNode(host, SimulatedNetwork::FailureMode::kSilent);
       host.object_disk.files.clear();
+      host.object_disk.reserve_usage.clear();
       host.raft_disk = {};
       return space.StartNode(host);
     case Failure::kPause:

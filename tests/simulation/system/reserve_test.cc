@@ -1,6 +1,5 @@
 // Restarts and repairs of a full space must not renew the next stage's reserve, or each would let
 // puts take more of the capacity for repair.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/system/invariant_checker.h"
@@ -102,11 +101,6 @@ TEST_P(ReserveTest, RestartsLeaveTheCapacityForRepairAndForTheNextStage) {
   for (const SimulatedHost& host : space_.hosts()) {
     total.used_bytes += host.process->store->GetCapacityUsage().used_bytes;
     total.limit_bytes += host.process->store->GetCapacityUsage().limit_bytes;
-  }
-  if (has_puts_during_restarts) {
-    // A known issue: puts fill two restarted nodes before the third has moved its excess to them.
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(total.used_bytes, total.limit_bytes), "total.limit_bytes");
-    return;
   }
   EXPECT_LE(total.used_bytes, total.limit_bytes);
   EXPECT_TRUE(loop_.RunTask(client_.PutObject("memory/0", 16 * kKiB)).ok());

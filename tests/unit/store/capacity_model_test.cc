@@ -224,6 +224,14 @@ TEST(CapacityModelTest, SingleNodeHoldsEveryVersionAfterALargerRackFails) {
   }
 }
 
+TEST(CapacityModelTest, SingleStreamIsRepairedAboveTheLevelOfItsLaggingNames) {
+  ModelSpace space({1, 1, 1});
+  space.FillStream(0, 100, CopyPurpose::kLaggingPut);
+  for (int count = 0; count < 20; ++count)
+    ASSERT_TRUE(space.Put(0, 100, CopyPurpose::kLateStepPut));
+  EXPECT_EQ(space.FailAndRepair({0}), 0);
+}
+
 TEST(CapacityModelTest, OnlyAReleaseRenewsTheReserve) {
   constexpr uint64_t kFullReserve = 100;
   ReserveUsage reserve;
