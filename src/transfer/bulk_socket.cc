@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/socket.h>
 
 #include <array>
 
@@ -37,6 +38,13 @@ MutableByteView GetSegmentBuffer() {
 }
 
 }  // namespace
+
+void SendBulkRequests(const FileDescriptor& socket, std::span<const BulkHeader> headers,
+                      ByteView last_payload) {
+  if (headers.empty()) return;
+  SendBuffers buffers{std::as_bytes(headers), last_payload};
+  if (!SendSome(socket, buffers).ok() || !buffers.IsEmpty()) shutdown(socket.get(), SHUT_RDWR);
+}
 
 // The kernel replaces the limit whenever it grows the socket's buffer, so each receive repeats it.
 void BulkSocket::ApplyWindow() {

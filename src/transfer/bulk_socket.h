@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <span>
 
 #include "base/checksum_copy.h"
 #include "net/async_socket.h"
@@ -26,6 +27,11 @@ struct ReceiveProgress {
   std::atomic<uint64_t> loss_count = 0;
   std::atomic<uint64_t> window_bytes = 0;  // The reader sets it. Zero leaves it to the kernel.
 };
+
+// Sends the frames without waiting. Requests are too small and few to fill a socket's buffer. If
+// they do, it shuts the socket down, so that its next receive fails.
+void SendBulkRequests(const FileDescriptor& socket, std::span<const BulkHeader> headers,
+                      ByteView last_payload = {});
 
 // Sends and receives the frames of one bulk connection. Every timeout counts from the last
 // progress, so a slow link is not mistaken for a silent peer.

@@ -16,6 +16,7 @@ class ConnectionPool {
 
   // Returns a closed descriptor if there is no connection on `route`.
   FileDescriptor TakeConnection(const Route& route);
+  // Ends the socket's read, after the messages that the loop's current iteration sends.
   void AddConnection(const Route& route, FileDescriptor socket);
 
  private:
@@ -23,12 +24,17 @@ class ConnectionPool {
     Route route;
     FileDescriptor socket;
     TimePoint expiry_time;
+    bool has_open_read = true;
+
+    void EndRead();
   };
 
+  Task<> EndReads();
   Task<> ExpireConnections();
 
   EventLoop& loop_;
   std::deque<Entry> entries_;  // Least recently used first.
+  TaskGroup end_task_;
   TaskGroup expiry_task_;
 };
 

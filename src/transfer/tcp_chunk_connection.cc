@@ -1,7 +1,5 @@
 #include "transfer/tcp_chunk_connection.h"
 
-#include <sys/socket.h>
-
 #include <deque>
 #include <mutex>
 
@@ -12,19 +10,8 @@
 namespace rostrum {
 namespace {
 
-// Requests are too small and few to fill a socket's buffer. If they do, the receiver sees the
-// error.
-bool SendAtOnce(const FileDescriptor& socket, ByteView header, ByteView payload = {}) {
-  SendBuffers buffers{header, payload};
-  if (SendSome(socket, buffers).ok() && buffers.IsEmpty()) return true;
-  shutdown(socket.get(), SHUT_RDWR);
-  return false;
-}
-
-bool SendEmptyFrame(const FileDescriptor& socket, BulkFrameType type) {
-  const BulkHeader header{.type = type};
-  return SendAtOnce(socket, ViewBytes(header));
-}
+// Each sample is a system call. Losses matter only on links on which a chunk takes longer.
+constexpr Duration kMinPathSampleInterval = std::chrono::milliseconds(2);
 
 // What a transfer thread holds while it receives.
 struct ReceiverReferences {
@@ -62,11 +49,15 @@ class TcpReadState : public std::enable_shared_from_this<TcpReadState> {
   void Close();
 
  private:
-  void SendRequests(const FileDescriptor& socket, const ChunkBatch& batch) const;
-  void PostOutcome(Result<VerifiedChunk> outcome);
-  void DeliverOutcome(Result<VerifiedChunk> outcome);
+  // Returns the frames of the batches that the socket has not been sent. Requires `mutex_`.
+  std::vector<BulkHeader> TakeUnsentRequests();
+  // Unlocks `lock`, which holds `mutex_`.
+  void PostOutcome(std::unique_lock<std::mutex>& lock, Result<VerifiedChunk> outcome);
+  void DeliverOutcome();
+  void ReportIfIdle();
 
   // These run on a transfer thread.
+  void SendUnsentRequests();
   static Task<> RunReceiver(std::shared_ptr<TcpReadState> state, ReceiverReferences references,
                             FileDescriptor socket);
   Task<Status> ReceiveOnAnySocket(ReceiverReferences& references, FileDescriptor socket);
@@ -85,8 +76,10 @@ class TcpReadState : public std::enable_shared_from_this<TcpReadState> {
 
   std::mutex mutex_;
   std::deque<ChunkBatch> batches_;
-  bool is_receiving_ = false;                    // It stays true after an error.
-  const FileDescriptor* busy_socket_ = nullptr;  // Set while it has been sent every batch.
+  size_t sent_batch_count_ = 0;
+  std::deque<Result<VerifiedChunk>> outcomes_;
+  bool is_receiving_ = false;               // It stays true after an error.
+  const BulkSocket* busy_socket_ = nullptr;  // Only its loop may send on it.
   FileDescriptor idle_socket_;
 
   // These belong to the data plane's loop.
@@ -97,53 +90,87 @@ class TcpReadState : public std::enable_shared_from_this<TcpReadState> {
 void TcpReadState::ReadBatch(const std::shared_ptr<Copy>& copy, ChunkBatch batch,
                              ChunkConnection::Callback on_done) {
   callbacks_.push_back(std::move(on_done));
-  const std::lock_guard lock(mutex_);
-  if (busy_socket_ != nullptr) SendRequests(*busy_socket_, batch);
+  std::unique_lock lock(mutex_);
   batches_.push_back(std::move(batch));
-  if (std::exchange(is_receiving_, true)) return;
+  if (std::exchange(is_receiving_, true)) {
+    if (busy_socket_ == nullptr) return;
+    // A send from this thread would wait for the socket's lock while the receiver copies.
+    EpollLoop& receiver_loop = busy_socket_->loop();
+    lock.unlock();
+    return receiver_loop.Post([weak_state = weak_from_this()] {
+      if (const auto state = weak_state.lock()) state->SendUnsentRequests();
+    });
+  }
   const auto lease = services_.threads.AcquireLease();
-  if (!lease.ok()) return PostOutcome(lease.status());
-  cancel_receiver_ = (*lease)->Spawn(
-      RunReceiver(shared_from_this(), {*lease, copy}, std::exchange(idle_socket_, {})));
+  if (!lease.ok()) return PostOutcome(lock, lease.status());
+  // The source's thread and the receiver then wake at the same time. A window must precede requests.
+  if (idle_socket_.IsOpen() && progress_.window_bytes == 0)
+    SendBulkRequests(idle_socket_, TakeUnsentRequests());
+  FileDescriptor socket = std::exchange(idle_socket_, {});
+  lock.unlock();
+  cancel_receiver_ =
+      (*lease)->Spawn(RunReceiver(shared_from_this(), {*lease, copy}, std::move(socket)));
 }
 
 void TcpReadState::Close() {
   callbacks_.clear();
   const std::lock_guard lock(mutex_);
   if (is_receiving_ && cancel_receiver_) cancel_receiver_();
-  FileDescriptor socket = std::exchange(idle_socket_, {});
-  if (socket.IsOpen() && SendEmptyFrame(socket, BulkFrameType::kEndReads))
-    services_.pool.AddConnection(route_, std::move(socket));
+  if (idle_socket_.IsOpen()) services_.pool.AddConnection(route_, std::exchange(idle_socket_, {}));
 }
 
-void TcpReadState::SendRequests(const FileDescriptor& socket, const ChunkBatch& batch) const {
+std::vector<BulkHeader> TcpReadState::TakeUnsentRequests() {
   std::vector<BulkHeader> requests;
-  for (const uint32_t index : batch.indexes) {
-    const uint32_t source_index = first_request_.chunk_index + index;
-    if (requests.empty() ||
-        requests.back().chunk_index + requests.back().chunk_count != source_index)
-      requests.emplace_back(first_request_).chunk_index = source_index;
-    ++requests.back().chunk_count;
-    if (batch.is_limited_by_reader) requests.back().read_flags |= kLimitedByReaderFlag;
+  for (; sent_batch_count_ < batches_.size(); ++sent_batch_count_) {
+    const ChunkBatch& batch = batches_[sent_batch_count_];
+    std::optional<uint32_t> next_index;
+    for (const uint32_t index : batch.indexes) {
+      if (std::exchange(next_index, index + 1) != index)
+        requests.emplace_back(first_request_).chunk_index += index;
+      ++requests.back().chunk_count;
+      if (batch.is_limited_by_reader) requests.back().read_flags |= kLimitedByReaderFlag;
+    }
   }
-  SendAtOnce(socket, std::as_bytes(std::span(requests)));
+  return requests;
 }
 
-void TcpReadState::PostOutcome(Result<VerifiedChunk> outcome) {
-  services_.data_loop.Post([state = shared_from_this(), outcome = std::move(outcome)]() mutable {
-    state->DeliverOutcome(std::move(outcome));
-  });
+void TcpReadState::SendUnsentRequests() {
+  std::unique_lock lock(mutex_);
+  // A later receiver sends the requests when it starts.
+  if (busy_socket_ == nullptr || !busy_socket_->loop().IsCurrentThread()) return;
+  const FileDescriptor& socket = busy_socket_->socket();
+  const std::vector<BulkHeader> requests = TakeUnsentRequests();
+  lock.unlock();
+  SendBulkRequests(socket, requests);
 }
 
-void TcpReadState::DeliverOutcome(Result<VerifiedChunk> outcome) {
+void TcpReadState::PostOutcome(std::unique_lock<std::mutex>& lock, Result<VerifiedChunk> outcome) {
+  outcomes_.push_back(std::move(outcome));
+  lock.unlock();
+  services_.data_loop.Post([state = shared_from_this()] { state->DeliverOutcome(); });
+}
+
+void TcpReadState::DeliverOutcome() {
   if (callbacks_.empty()) return;
+  std::unique_lock lock(mutex_);
+  Result<VerifiedChunk> outcome = std::move(outcomes_.front());
+  outcomes_.pop_front();
+  lock.unlock();
   const ChunkConnection::Callback on_done = std::move(callbacks_.front());
   callbacks_.pop_front();
   on_done(std::move(outcome));
-  // Without another request, the source would keep its uplink reserved.
+  if (!callbacks_.empty()) return;
+  // A fetch that is complete closes the connection before the loop's next iteration.
+  services_.data_loop.StartTimer(services_.data_loop.GetTime(), [weak_state = weak_from_this()] {
+    if (const auto state = weak_state.lock()) state->ReportIfIdle();
+  });
+}
+
+// Without another request, the source would keep its uplink reserved.
+void TcpReadState::ReportIfIdle() {
   const std::lock_guard lock(mutex_);
   if (callbacks_.empty() && idle_socket_.IsOpen())
-    SendEmptyFrame(idle_socket_, BulkFrameType::kChunksReceived);
+    SendBulkRequests(idle_socket_, {{{.type = BulkFrameType::kChunksReceived}}});
 }
 
 Task<> TcpReadState::RunReceiver(std::shared_ptr<TcpReadState> state, ReceiverReferences references,
@@ -151,7 +178,9 @@ Task<> TcpReadState::RunReceiver(std::shared_ptr<TcpReadState> state, ReceiverRe
   auto receive = state->ReceiveOnAnySocket(references, std::move(socket));
   const Status status = co_await receive;
   references = {};
-  if (!status.ok()) state->PostOutcome(status);
+  if (status.ok()) co_return;
+  std::unique_lock lock(state->mutex_);
+  state->PostOutcome(lock, status);
 }
 
 Task<Status> TcpReadState::ReceiveOnAnySocket(ReceiverReferences& references,
@@ -192,7 +221,7 @@ Task<Result<FileDescriptor>> TcpReadState::OpenSocket(EpollLoop& loop) const {
   }
   if (socket.GetValue().ok() && route_.relay) {
     const BulkHeader header{.type = BulkFrameType::kOpenDetour, .payload_size = sizeof(NodeId)};
-    SendAtOnce(*socket.GetValue(), ViewBytes(header), ViewBytes(route_.source));
+    SendBulkRequests(*socket.GetValue(), {&header, 1}, ViewBytes(route_.source));
   }
   co_return std::move(socket.GetValue());
 }
@@ -200,27 +229,33 @@ Task<Result<FileDescriptor>> TcpReadState::OpenSocket(EpollLoop& loop) const {
 Task<Status> TcpReadState::ReceiveBatches(BulkSocket& connection, ReceiverReferences& references) {
   const ScopeExit detach_socket([&] {
     const std::lock_guard lock(mutex_);
-    if (busy_socket_ == &connection.socket()) busy_socket_ = nullptr;
+    if (busy_socket_ != &connection) return;
+    busy_socket_ = nullptr;
+    sent_batch_count_ = 0;
   });
   min_round_trip_time_ = connection.SamplePath().min_round_trip_time;
   connection.ApplyWindow();
   const ChunkBatch* batch = nullptr;  // Appending to a deque moves no element.
   {
     const std::lock_guard lock(mutex_);
-    busy_socket_ = &connection.socket();
-    for (const ChunkBatch& unsent_batch : batches_) SendRequests(connection.socket(), unsent_batch);
+    busy_socket_ = &connection;
     batch = &batches_.front();
   }
+  TimePoint sample_time = connection.loop().MakeDeadline(kMinPathSampleInterval);
   while (true) {
+    SendUnsentRequests();
     VerifiedChunk duplicate;
     for (const uint32_t index : batch->indexes) {
       auto receive = ReceiveChunk(connection, *references.copy, index,
                                   batch->is_duplicate ? &duplicate : nullptr);
       ROSTRUM_CO_RETURN_IF_ERROR(co_await receive);
+      if (!connection.loop().HasPassed(sample_time)) continue;
       connection.SamplePath();
+      sample_time = connection.loop().MakeDeadline(kMinPathSampleInterval);
     }
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     batches_.pop_front();
+    --sent_batch_count_;
     const bool is_last_batch = batches_.empty();
     if (is_last_batch) {
       is_receiving_ = false;
@@ -231,7 +266,7 @@ Task<Status> TcpReadState::ReceiveBatches(BulkSocket& connection, ReceiverRefere
     } else {
       batch = &batches_.front();
     }
-    PostOutcome(std::move(duplicate));
+    PostOutcome(lock, std::move(duplicate));
     if (is_last_batch) co_return Status();
   }
 }

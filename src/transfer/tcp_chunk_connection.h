@@ -20,7 +20,7 @@ struct TcpConnectionServices {
   Duration silence_timeout;
 };
 
-// The data plane's loop sends the requests, and a transfer thread receives while any is unanswered.
+// A transfer thread receives while any request is unanswered, and sends the further ones.
 // `peer` is shared by the connections of the route.
 std::unique_ptr<ChunkConnection> OpenTcpChunkConnection(const TcpConnectionServices& services,
                                                         ReadTarget target,
