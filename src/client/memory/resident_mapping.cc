@@ -31,9 +31,12 @@ ResidentMapping::ResidentMapping(MemoryRegion region, bool is_writable)
       idle_words_(DivideRoundingUp(region_.bytes.size(), kHugePageBytes * kBlocksPerWord)) {}
 
 void ResidentMapping::BeginUse(std::span<const Extent> extents) {
+  uint64_t total_bytes = 0;
+  for (const Extent& extent : extents) total_bytes += extent.length;
   for (const Extent& extent : extents) {
     // A write fault maps one page, but a read fault maps 16, in each thread that copies.
-    const bool should_populate = is_writable_ && extent.length >= kHugePageBytes / 8;
+    const bool should_populate =
+        is_writable_ && total_bytes <= kMaxPopulatedBytes && extent.length >= kHugePageBytes / 8;
     for (uint64_t index = extent.offset / kHugePageBytes; index < GetEndBlockIndex(extent);
          ++index) {
       const uint64_t offset = index * kHugePageBytes;

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/tuning.h"
+#include "client/memory/resident_mapping.h"
 
 namespace rostrum::client {
 
@@ -19,6 +20,14 @@ uint32_t ChooseBatchChunkCount(const ObjectDescriptor& object, const ObjectMemor
 std::vector<uint64_t> WriteChunks(const ObjectDescriptor& object, uint32_t first_index,
                                   uint32_t end_index, const ObjectMemory& source,
                                   const ObjectMemory& destination) {
+  const auto find_chunk = [&](uint32_t index) {
+    return destination.FindContiguousRange(object.GetChunkOffset(index),
+                                           object.GetChunkLength(index));
+  };
+  if (object.size > kMaxPopulatedBytes) {
+    for (uint32_t index = first_index; index < end_index; ++index)
+      PopulateSharedPages(find_chunk(index));
+  }
   MutableByteView batch;
   if (source.GetEfficientChunkCount(object) > 1) {
     const uint64_t offset = object.GetChunkOffset(first_index);
@@ -29,8 +38,7 @@ std::vector<uint64_t> WriteChunks(const ObjectDescriptor& object, uint32_t first
   std::vector<uint64_t> checksums;
   for (uint32_t index = first_index; index < end_index; ++index) {
     const uint64_t offset = object.GetChunkOffset(index);
-    const MutableByteView chunk =
-        destination.FindContiguousRange(offset, object.GetChunkLength(index));
+    const MutableByteView chunk = find_chunk(index);
     const bool is_written =
         !batch.empty() || source.FindContiguousRange(offset, chunk.size()).data() == chunk.data();
     checksums.push_back(is_written
