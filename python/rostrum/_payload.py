@@ -30,6 +30,8 @@ EncodedPayload: TypeAlias = bytes | bytearray | memoryview | EncodedArray | list
 
 # NPY_NTYPES_LEGACY. The number of a user's dtype is higher, or -1 with the DType API of NumPy 2.
 _BUILTIN_TYPE_COUNT = 24
+# Parsing the text takes a large share of the time for which a small object is decoded.
+_NUMERIC_DTYPES = {dtype.str: dtype for dtype in map(np.dtype, "?bhilBHILefdFD")}
 
 
 def _describe_dtype(dtype: np.dtype[Any]) -> Any:
@@ -150,6 +152,8 @@ def view_output(output: EncodedPayload) -> Any:
 
 
 def decode_dtype(name: str, dtype_text: str) -> np.dtype[Any]:
+    if (dtype := _NUMERIC_DTYPES.get(dtype_text)) is not None:
+        return dtype
     if "@" in dtype_text and not dtype_text.endswith("}"):
         raise InvalidArgumentError(
             f"array {name!r} has the dtype {dtype_text!r}, the long double of another kind of "
