@@ -14,6 +14,9 @@ namespace {
 constexpr size_t kReadSize = 128 * kKiB;
 // An idle connection keeps no more buffer than this.
 constexpr size_t kMaxRetainedCapacity = 16 * kKiB;
+// A reply of this size is worth its own write, so that its receiver works on it while this loop
+// builds the next.
+constexpr size_t kMinUnbatchedReplyBytes = 16 * kKiB;
 constexpr size_t kMaxReceivedDescriptors = 16;
 
 }  // namespace
@@ -112,6 +115,7 @@ void FrameConnection::WriteQueue() {
 void FrameConnection::SendReply(uint64_t call_id, ByteView reply) {
   if (reply.size() <= kMaxFramePayloadBytes) {
     SendFrame(kReplyTypeId, call_id, reply);
+    if (reply.size() >= kMinUnbatchedReplyBytes) WriteQueue();
     return;
   }
   SendFrame(
