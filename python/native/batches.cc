@@ -22,15 +22,16 @@ namespace {
 // Python functions would take longer than reading a small object.
 class BatchExporter {
  public:
-  nb::object ExportVersion(const VersionInfo& info) { return CreateInstance(info_class_, info); }
+  nb::object ExportVersion(const VersionInfo& info) { return CreateInstance(info_class_, info, {}); }
 
-  nb::object ExportVersion(const Object& object) {
-    return CreateInstance(object_class_, object.info, ExportData(object));
+  // `name` is null, or the object's name. Its hash is probably cached, unlike that of a new string.
+  nb::object ExportVersion(const Object& object, nb::handle name) {
+    return CreateInstance(object_class_, object.info, name, ExportData(object));
   }
 
  private:
   template <typename... Data>
-  nb::object CreateInstance(nb::handle type, const VersionInfo& info, const Data&... data) {
+  nb::object CreateInstance(nb::handle type, const VersionInfo& info, nb::handle name, const Data&... data) {
     if (info.lineage) return type(*decode_info_fields_(ExportInfo(info)), data...);
     nb::list replicas;
     for (const ReplicaInfo& replica : info.replicas) {
@@ -40,7 +41,7 @@ class BatchExporter {
     }
     // The generated __init__ of a dataclass does the same, in twice the time.
     const std::array<nb::object, 10 + sizeof...(Data)> values = {
-        nb::cast(info.name),
+        name.is_valid() ? nb::borrow(name) : nb::cast(info.name),
         nb::cast(info.version),
         nb::cast(info.step),
         nb::cast(info.size),
@@ -166,7 +167,11 @@ nb::list GetMany(Handle<Client>& client, nb::handle keys, bool copy, bool return
     RaiseInvalidArgument("keys", keys, "a list of names or (name, version) pairs");
   }
   std::vector<VersionKey> version_keys;
-  for (const nb::handle key : keys) version_keys.push_back(ToVersionKey(key));
+  std::vector<nb::object> names;
+  for (const nb::handle key : keys) {
+    version_keys.push_back(ToVersionKey(key));
+    names.push_back(PyUnicode_CheckExact(key.ptr()) ? nb::borrow(key) : nb::object());
+  }
   const GetManyOptions options{copy, ToOptionalNumber<uint64_t>("epoch", epoch), extends_timeout};
   const Duration call_timeout = ToTimeout(timeout);
   BatchExporter exporter;
@@ -175,10 +180,12 @@ nb::list GetMany(Handle<Client>& client, nb::handle keys, bool copy, bool return
   // The loop below repeats an export that fails with an ordinary error, and so raises that in
   // order.
   const auto export_early = [&](std::span<const size_t> indexes,
-                                std::span<const Result<Object>> results) {
+                                std::span<Result<Object>> results) {
     try {
       for (const size_t index : indexes) {
-        if (results[index].ok()) early_objects[index] = exporter.ExportVersion(*results[index]);
+        if (!results[index].ok()) continue;
+        early_objects[index] = exporter.ExportVersion(*results[index], names[index]);
+        *results[index] = {};  // Freed while it is cached, and before the last batch arrives.
       }
     } catch (const nb::python_error& error) {
       if (!IsRostrumError(error)) interruption = std::current_exception();
@@ -204,7 +211,7 @@ nb::list GetMany(Handle<Client>& client, nb::handle keys, bool copy, bool return
     try {
       if (!result.ok()) RaiseError(result.status());
       objects.append(early_objects[index].is_valid() ? early_objects[index]
-                                                     : exporter.ExportVersion(*result));
+                                                     : exporter.ExportVersion(*result, names[index]));
     } catch (const nb::python_error& error) {
       if (!return_errors || !IsRostrumError(error)) throw;
       objects.append(error.value());

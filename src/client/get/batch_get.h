@@ -9,8 +9,9 @@
 
 namespace rostrum::client {
 
-using ResultConsumer = std::function<void(std::span<const size_t> indexes,
-                                          std::span<const Result<Object>> all_results)>;
+// It may move from the objects that `indexes` select.
+using ResultConsumer =
+    std::function<void(std::span<const size_t> indexes, std::span<Result<Object>> all_results)>;
 
 // Implements Client::GetMany for valid keys. If `consume` is set, the calling thread passes it the
 // indexes of some keys whose results are final, while other threads read the rest.
