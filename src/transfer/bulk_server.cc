@@ -29,7 +29,7 @@ bool IsSendWindowEnabled() {
 }  // namespace
 
 std::unique_ptr<LinkScheduler::Grant> BulkServer::Read::TakeFinishedGrant() {
-  if (grant) grant->RecordProgress(granted_bytes);
+  if (grant) grant->RecordProgress(granted_request.byte_count);
   return std::move(grant);
 }
 
@@ -127,6 +127,14 @@ Task<Status> BulkServer::WaitWithKeepalive(BulkSocket& connection, const Future<
 
 Task<Status> BulkServer::WaitForUplink(BulkSocket& connection, Read& read,
                                        LinkScheduler::Request request) {
+  // A new foreground request would be granted at once, and the transfer threads contend for the scheduler.
+  const LinkScheduler::Request& previous = read.granted_request;
+  if (read.grant && request.traffic_class == TrafficClass::kForeground &&
+      previous.traffic_class == request.traffic_class &&
+      previous.holds_share == request.holds_share) {
+    read.grant->RecordProgress(std::exchange(read.granted_request, request).byte_count);
+    co_return Status();
+  }
   const Future<bool> is_active(connection.loop());
   {
     // The new request competes for the link that the previous grant frees.
@@ -134,7 +142,7 @@ Task<Status> BulkServer::WaitForUplink(BulkSocket& connection, Read& read,
     read.grant = resources_.uplink->RequestGrant(
         request, std::bind_front(MakeThreadSafeSetter(connection.loop(), is_active), true));
   }
-  read.granted_bytes = request.byte_count;
+  read.granted_request = request;
   if (read.grant->IsActive()) co_return Status();
   co_return co_await WaitWithKeepalive(connection, is_active);
 }
@@ -194,8 +202,7 @@ Task<Status> BulkServer::SendChunks(BulkSocket& connection, const BulkHeader& re
                                      read.send_window.get());
     ROSTRUM_CO_RETURN_IF_ERROR(co_await send);
     connection.SetCorked(is_next_ready);
-    co_await Sleep(connection.loop(),
-                   Duration::zero());  // The thread's connections alternate by chunk.
+    co_await connection.YieldAfterBytes(uplink_request.byte_count);
   }
   co_return Status();
 }

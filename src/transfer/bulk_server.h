@@ -37,7 +37,7 @@ class BulkServer {
     std::shared_ptr<void> registration;  // Lets the reader continue on another connection.
     // Lasts until the next chunk or frame, which shows that the last chunk has left the uplink.
     std::unique_ptr<LinkScheduler::Grant> grant;
-    uint64_t granted_bytes = 0;
+    LinkScheduler::Request granted_request;
     std::unique_ptr<SendWindow> send_window;  // Only for repair and overflow.
     std::unique_ptr<ChunkSender> sender;
     std::shared_ptr<void> sent_memory;  // The kernel may still reference it (I7).

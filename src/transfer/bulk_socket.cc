@@ -65,6 +65,13 @@ TcpPath BulkSocket::SamplePath() {
   return path;
 }
 
+Task<> BulkSocket::YieldAfterBytes(uint64_t byte_count) {
+  unyielded_bytes_ += byte_count;
+  if (unyielded_bytes_ < kMaxChunkBytes) co_return;
+  unyielded_bytes_ = 0;
+  co_await Sleep(loop(), Duration::zero());
+}
+
 Task<bool> BulkSocket::WaitForInput(TimePoint deadline) {
   pollfd request{.fd = socket_.descriptor().get(), .events = POLLIN};
   while (poll(&request, 1, 0) <= 0) {

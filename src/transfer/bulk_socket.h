@@ -57,6 +57,9 @@ class BulkSocket {
   // Adds the packets that have arrived out of order since the last call to the ReceiveProgress.
   TcpPath SamplePath();
 
+  // Counts a chunk, and lets the thread's other connections run once for each kMaxChunkBytes.
+  Task<> YieldAfterBytes(uint64_t byte_count);
+
   // Returns false if neither a byte nor an error has arrived by `deadline`.
   Task<bool> WaitForInput(TimePoint deadline);
   // Waits until `byte_count` bytes have arrived, with one wakeup. It may return earlier.
@@ -95,6 +98,7 @@ class BulkSocket {
   PeerActivity* peer_;
   ReceiveProgress* progress_;
   std::optional<TcpPath> path_;
+  uint64_t unyielded_bytes_ = 0;
   bool is_corked_ = false;
   bool has_received_ = false;
   bool has_timed_out_ = false;

@@ -246,6 +246,7 @@ Task<Status> TcpReadState::ReceiveBatches(BulkSocket& connection, ReceiverRefere
     SendUnsentRequests();
     VerifiedChunk duplicate;
     for (const uint32_t index : batch->indexes) {
+      co_await connection.YieldAfterBytes(references.copy->GetDescriptor().GetChunkLength(index));
       auto receive = ReceiveChunk(connection, *references.copy, index,
                                   batch->is_duplicate ? &duplicate : nullptr);
       ROSTRUM_CO_RETURN_IF_ERROR(co_await receive);
@@ -274,7 +275,6 @@ Task<Status> TcpReadState::ReceiveBatches(BulkSocket& connection, ReceiverRefere
 Task<Status> TcpReadState::ReceiveChunk(BulkSocket& connection, Copy& copy, uint32_t index,
                                         VerifiedChunk* duplicate) {
   EpollLoop& loop = connection.loop();
-  co_await Sleep(loop, Duration::zero());  // The thread's connections alternate by chunk.
   Result<BulkHeader> header = co_await connection.ReceiveHeader();
   ROSTRUM_CO_RETURN_IF_ERROR(header);
   if (header->object == first_request_.object) {
