@@ -22,7 +22,9 @@ namespace {
 // Python functions would take longer than reading a small object.
 class BatchExporter {
  public:
-  nb::object ExportVersion(const VersionInfo& info) { return CreateInstance(info_class_, info, {}); }
+  nb::object ExportVersion(const VersionInfo& info) {
+    return CreateInstance(info_class_, info, {});
+  }
 
   // `name` is null, or the object's name. Its hash is probably cached, unlike that of a new string.
   nb::object ExportVersion(const Object& object, nb::handle name) {
@@ -31,7 +33,8 @@ class BatchExporter {
 
  private:
   template <typename... Data>
-  nb::object CreateInstance(nb::handle type, const VersionInfo& info, nb::handle name, const Data&... data) {
+  nb::object CreateInstance(nb::handle type, const VersionInfo& info, nb::handle name,
+                            const Data&... data) {
     if (info.lineage) return type(*decode_info_fields_(ExportInfo(info)), data...);
     nb::list replicas;
     for (const ReplicaInfo& replica : info.replicas) {
@@ -210,8 +213,9 @@ nb::list GetMany(Handle<Client>& client, nb::handle keys, bool copy, bool return
     const Result<Object>& result = (*results)[index];
     try {
       if (!result.ok()) RaiseError(result.status());
-      objects.append(early_objects[index].is_valid() ? early_objects[index]
-                                                     : exporter.ExportVersion(*result, names[index]));
+      objects.append(early_objects[index].is_valid()
+                         ? early_objects[index]
+                         : exporter.ExportVersion(*result, names[index]));
     } catch (const nb::python_error& error) {
       if (!return_errors || !IsRostrumError(error)) throw;
       objects.append(error.value());

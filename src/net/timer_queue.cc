@@ -1,11 +1,16 @@
 #include "net/timer_queue.h"
 
+#include <algorithm>
+#include <functional>
+#include <ranges>
 #include <utility>
 
 namespace rostrum {
 namespace {
 
 constexpr int kGenerationShift = 32;
+// Each level that an entry moves writes to a slot, which is a cache miss in a large queue.
+constexpr size_t kChildCount = 4;
 
 }  // namespace
 
@@ -50,12 +55,14 @@ EventLoop::Callback TimerQueue::ReleaseSlot(uint32_t slot_index) {
 
 void TimerQueue::SiftEntry(size_t index, HeapEntry entry) {
   while (index > 0) {
-    const size_t parent = (index - 1) / 2;
+    const size_t parent = (index - 1) / kChildCount;
     if (heap_[parent] < entry) break;
     SetEntry(std::exchange(index, parent), heap_[parent]);
   }
-  for (size_t child = 2 * index + 1; child < heap_.size(); child = 2 * index + 1) {
-    if (child + 1 < heap_.size() && heap_[child + 1] < heap_[child]) ++child;
+  while (kChildCount * index + 1 < heap_.size()) {
+    const auto children =
+        heap_ | std::views::drop(kChildCount * index + 1) | std::views::take(kChildCount);
+    const size_t child = &*std::ranges::min_element(children, std::less()) - heap_.data();
     if (entry < heap_[child]) break;
     SetEntry(std::exchange(index, child), heap_[child]);
   }

@@ -8,7 +8,7 @@
 namespace rostrum {
 
 // Timers in the order of their deadlines, and of their start if those are equal. Nearly every timer
-// is cancelled soon, so this is an indexed binary heap: neither operation allocates, and both take
+// is cancelled soon, so this is an indexed 4-ary heap: neither operation allocates, and both take
 // constant time on average.
 class TimerQueue {
  public:

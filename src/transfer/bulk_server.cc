@@ -127,7 +127,8 @@ Task<Status> BulkServer::WaitWithKeepalive(BulkSocket& connection, const Future<
 
 Task<Status> BulkServer::WaitForUplink(BulkSocket& connection, Read& read,
                                        LinkScheduler::Request request) {
-  // A new foreground request would be granted at once, and the transfer threads contend for the scheduler.
+  // A new foreground request would be granted at once, and the transfer threads contend for the
+  // scheduler.
   const LinkScheduler::Request& previous = read.granted_request;
   if (read.grant && request.traffic_class == TrafficClass::kForeground &&
       previous.traffic_class == request.traffic_class &&

@@ -78,7 +78,7 @@ class TcpReadState : public std::enable_shared_from_this<TcpReadState> {
   std::deque<ChunkBatch> batches_;
   size_t sent_batch_count_ = 0;
   std::deque<Result<VerifiedChunk>> outcomes_;
-  bool is_receiving_ = false;               // It stays true after an error.
+  bool is_receiving_ = false;                // It stays true after an error.
   const BulkSocket* busy_socket_ = nullptr;  // Only its loop may send on it.
   FileDescriptor idle_socket_;
 
@@ -103,7 +103,8 @@ void TcpReadState::ReadBatch(const std::shared_ptr<Copy>& copy, ChunkBatch batch
   }
   const auto lease = services_.threads.AcquireLease();
   if (!lease.ok()) return PostOutcome(lock, lease.status());
-  // The source's thread and the receiver then wake at the same time. A window must precede requests.
+  // The source's thread and the receiver then wake at the same time. A window must precede
+  // requests.
   if (idle_socket_.IsOpen() && progress_.window_bytes == 0)
     SendBulkRequests(idle_socket_, TakeUnsentRequests());
   FileDescriptor socket = std::exchange(idle_socket_, {});

@@ -11,8 +11,8 @@
 
 namespace rostrum::client {
 
-// BeginUse creates the entries of writable extents up to this total. The threads that write a larger
-// object call PopulateSharedPages, so that its first chunk does not wait for all entries.
+// BeginUse creates the entries of writable extents up to this total. The threads that write a
+// larger object call PopulateSharedPages, so that its first chunk does not wait for all entries.
 inline constexpr uint64_t kMaxPopulatedBytes = 4 * kMiB;
 
 // Creates the page table entries of a range of the arena with one system call, instead of one page
