@@ -201,9 +201,15 @@ std::optional<double> FetchPath::GetConnectionRate() const {
 size_t FetchPath::ChooseConnectionCount() const {
   if (route().relay || target_.traffic_class == TrafficClass::kBackground) return 1;
   const uint64_t total_bytes = queue_.missing_bytes() + queue_.stored_bytes();
+  const TransferTunables& tunables = services_.tunables;
+  uint64_t max_count = tunables.max_connection_count;
+  if (static_cast<double>(history_.connection_count) * tunables.connection_bytes_per_second >=
+      tunables.cpu_bound_bytes_per_second) {
+    max_count += max_count / 2;
+  }
   return std::max<uint64_t>(
       1, std::min({history_.connection_count, total_bytes / adapter_count_ / kMinBytesPerConnection,
-                   services_.tunables.max_connection_count}));
+                   max_count}));
 }
 
 size_t FetchPath::ChooseBatchSize() const {

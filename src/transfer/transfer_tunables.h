@@ -17,6 +17,9 @@ struct TransferTunables {
   // Linux queues about 128 KiB of each connection at the sender's interface. Slower connections
   // overflow that queue together, and one whose packet is dropped there pauses for 200 ms.
   double connection_bytes_per_second = 16e6;
+  // The connections' threads limit a path that has reached this rate, so it gets half as many again
+  // (journal/handoff-speed.md).
+  double cpu_bound_bytes_per_second = 4e9;
   // A batch has at least one chunk. Each wakes a thread at both ends.
   uint64_t max_batch_bytes = GetTuningValue("ROSTRUM_REQUEST_BYTES", 4 * kMiB);
   // A foreground connection has two batches in flight, each of about this duration.

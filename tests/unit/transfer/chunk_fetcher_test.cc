@@ -20,6 +20,12 @@ constexpr uint64_t kFullRate = 5 * kFetchedBytes;
 constexpr uint32_t kFetcherCount = 12;
 constexpr uint32_t kReader = 0;
 
+struct ObservedTransfer : SimulatedTransfer {
+  using SimulatedTransfer::SimulatedTransfer;
+
+  uint32_t CountInboundConnections() { return resources().downlink->GetLoad().connection_count; }
+};
+
 struct FetcherNode {
   FetcherNode(SimulatedBulkPlane& plane, NodeId node)
       : rpc(plane.network.GetRpc(node, Plane::kData)),
@@ -38,7 +44,7 @@ struct FetcherNode {
   Rpc& rpc;
   SimulatedDisk disk;
   std::unique_ptr<Store> store;
-  SimulatedTransfer transfer;
+  ObservedTransfer transfer;
 };
 
 class ChunkFetcherTest : public testing::TestWithParam<int> {
@@ -133,6 +139,23 @@ class ChunkFetcherTest : public testing::TestWithParam<int> {
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ChunkFetcherTest, testing::Range(0, 3));
+
+TEST_P(ChunkFetcherTest, OnlyAPathAtTheRateOfItsThreadsExceedsTheConnectionLimit) {
+  for (const auto& [rate, expected_count] : {std::pair(1e9, 8U), std::pair(1e11, 12U)}) {
+    for (FetcherNode& node : nodes_) node.transfer.SetLinkRate(static_cast<uint64_t>(rate));
+    const ObjectDescriptor object = StoreObject({1}, 40 * kMiB);
+    const Future<Outcome> outcome = StartFetch(kReader, object, {.sources = {NodeId{1}}});
+    uint32_t max_count = 0;
+    ASSERT_TRUE(loop_.RunUntil(
+        [&] {
+          max_count = std::max(max_count, nodes_[kReader].transfer.CountInboundConnections());
+          return outcome.IsReady();
+        },
+        600s));
+    EXPECT_EQ(max_count, expected_count);
+    for (const FetcherNode& node : nodes_) node.store->RemoveCopy(object.id);
+  }
+}
 
 TEST_P(ChunkFetcherTest, BurstsStayLevelOverSlowPaths) {
   network_.SetPathRate(NodeId{1}, NodeId{kReader}, kFullRate / 20);
