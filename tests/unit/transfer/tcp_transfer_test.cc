@@ -51,6 +51,9 @@ class TransferNode : public LoopbackNode {
   void RemoveCopy(const ObjectDescriptor& object) {
     RunOnLoop([&] { store_->RemoveCopy(object.id); });
   }
+  std::weak_ptr<Copy> FindCopy(const ObjectDescriptor& object) {
+    return store_->FindCopy(object.id);
+  }
   void StoreObject(const ObjectDescriptor& object) {
     ASSERT_TRUE(
         StartTask(StoreTestObject(GetRpc().loop(), *store_, object, CopyPurpose::kPut)).get().ok());
@@ -115,6 +118,22 @@ TEST_F(TcpTransferTest, SendsEachByteOnce) {
   EXPECT_TRUE(target_.HasIntactCopy(object_));
   EXPECT_EQ(source_.GetCounters().sent_bytes, object_.size);
   EXPECT_EQ(target_.GetCounters().received_bytes, object_.size);
+}
+
+TEST_F(TcpTransferTest, PooledConnectionsDoNotKeepTheCopyOfTheirSource) {
+  TransferNode source("holder", 64 * kMiB,
+                      {.max_thread_count = 4, .silence_timeout = std::chrono::hours(1)});
+  TransferNode target("reader", 64 * kMiB,
+                      {.max_thread_count = 4, .silence_timeout = std::chrono::hours(1)});
+  for (const ObjectDescriptor& object : {object_, MakeTestObject(2, kMiB)}) {
+    source.StoreObject(object);
+    const std::weak_ptr<Copy> copy = source.FindCopy(object);
+    ASSERT_TRUE(target.StartFetch(object, {&source}).get().ok());
+    source.RemoveCopy(object);
+    const TimePoint deadline = MakeTestDeadline();
+    while (!copy.expired() && Clock::now() < deadline) std::this_thread::yield();
+    EXPECT_TRUE(copy.expired());
+  }
 }
 
 TEST_F(TcpTransferTest, RelayWaitsForAWriterThatPausesBeyondTheSilenceTimeout) {
