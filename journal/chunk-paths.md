@@ -92,3 +92,19 @@ at the receiver, which looks like a stall to the others. `SendWindow` stays for 
 - A path whose limit is per connection gets more connections only as its rate grows. No trial of more direct connections was built.
 - Some runs of an overloaded link still send a quarter more bytes, as the table above shows.
 - With objects of ten chunks, a trial is a fifth of the object. One path 20 times slower then gives worst bursts of 1.35 and 1.75 s.
+
+## A token bucket looked like a recovery
+
+With 15% of the paths slow, single bursts took 2 to 3 s against a limit of 0.8. I traced every trial and every dropped detour in `uneven_campaigns.py slow-paths`.
+
+| Finding | Change |
+| --- | --- |
+| A rate limiter passes 132 KiB at once, so a path of 0.75 MB/s measured 2.2 MB/s after 100 ms. The remembered detour was dropped then, with the evidence of the slow path, in burst after burst. | The direct path must first have run for 300 ms or two chunks. |
+| The new trial ran on a full link, where a detour gets an equal share, and failed at 1.97, 1.92 and 1.64 times the direct rate. | A path that lags is evidence already, so 1.5 suffices. |
+| Two such failures paused that source's trials for 1.3 to 2 s. | That pause only triples, from 25 ms. |
+| At the start of a burst, the link's average still covered the previous slow tail. Healthy transfers took that for headroom, and their trials used up the budget. | A young transfer must itself be below its share. |
+
+The changes were measured together, not alternately, at load averages from 110 to 275. The worst hand-off from the sixth burst was within 1.2 s in 2 of 14 runs before (median 1.8 s, up to 3.1), and in 7 of 8
+after (0.86 to 1.16 s, and once 1.78). Twelve more runs of the old code, four at a time on a saturated host, all fell behind and are not counted. My first guess, that messages needed detours too, explained none of the traced bursts.
+
+With cut paths, a producer's get of a small model took 2.1 s: the version had retired, one holder said so, and the other was behind the cut. A first attempt now looks the version up again after one hedge timeout.

@@ -128,7 +128,10 @@ double DetourSet::GetDirectRate(NodeId source) const {
 double DetourSet::GetRequiredSpeedup(const Detour& detour) const {
   const double speedup = services_.tunables.min_detour_speedup;
   const NodeId source = detour.path.route().source;
-  if (detour.stage == Stage::kTrial) return speedup;
+  // On a full link, a detour gets only an equal share, and the lag is evidence already.
+  const bool is_lagging =
+      detour.reason == TrialReason::kLag || detour.reason == TrialReason::kKnownSlowPath;
+  if (detour.stage == Stage::kTrial && !is_lagging) return speedup;
   const bool is_still_slow = detour.stage == Stage::kProven &&
                              services_.routes.IsKnownSlowPath(source, GetDirectRate(source));
   return 1 + (speedup - 1) / (is_still_slow ? 8 : 2);
@@ -217,6 +220,10 @@ void DetourSet::ReviewDetour(Detour& detour) {
     return;
   }
   if (path.busy_time() < std::max(detour.probation_end_time, tunables.observation_time)) return;
+  // A rate limiter passes a burst at once, which must not be taken for the recovery of the path.
+  if (direct_path->busy_time() < services_.routes.GetSettlingTime() &&
+      direct_path->completed_chunk_count() < kTrialChunkCount && detour.stage == Stage::kProven)
+    return;
   if (*speedup < GetRequiredSpeedup(detour)) return DropDetour(detour);
   if (detour.stage == Stage::kProven) return;
   if (GetTotalRate() < kMinTotalRateGain * detour.previous_bytes_per_second ||

@@ -11,7 +11,6 @@ namespace {
 constexpr double kInitialTrialBudgetBytes = 4 * kMiB;
 constexpr double kMaxTrialBudgetBytes = 16 * kMiB;
 // In units of the observation time.
-constexpr int kMinProbeRemainingFactor = 3;
 constexpr int kLongTransferFactor = 10;
 constexpr int kMinEvidenceFactor = 15;
 constexpr int kSurveyIntervalFactor = 3;
@@ -101,7 +100,7 @@ bool RouteTable::IsKnownSlowPath(NodeId source, double connection_bytes_per_seco
 
 std::optional<RouteTable::TrialReason> RouteTable::FindTrialReason(const Trial& trial) {
   const NodeId source = trial.source;
-  const bool has_headroom = !IsLinkFull();
+  const bool has_headroom = HasHeadroom(trial);
   const bool is_lagging = IsLagging(trial);
   if ((has_headroom || is_lagging) && !trial.has_detour &&
       IsKnownSlowPath(source, trial.connection_bytes_per_second) &&
@@ -121,8 +120,7 @@ std::optional<RouteTable::TrialReason> RouteTable::FindTrialReason(const Trial& 
     return TrialReason::kHeadroom;
   }
   if (is_lagging) return TrialReason::kLag;
-  if (trial.remaining_time < kMinProbeRemainingFactor * tunables_.observation_time ||
-      !loop_.HasPassed(probe_backoff_.end_time)) {
+  if (trial.remaining_time < GetSettlingTime() || !loop_.HasPassed(probe_backoff_.end_time)) {
     return std::nullopt;
   }
   return TrialReason::kProbe;
@@ -196,7 +194,9 @@ void RouteTable::RecordFailedTrial(NodeId source, TrialReason reason, uint64_t r
   const bool is_repeated = GetHistory(source).backoff.duration > Duration::zero() ||
                            !loop_.HasPassed(headroom_backoff_.end_time +
                                             kLongTransferFactor * tunables_.observation_time);
-  const Duration min_duration = is_repeated && !HasRecentWin() ? cost_time : Duration::zero();
+  // A path that lags stays slow, so only the growth of the pause limits its trials.
+  const Duration min_duration =
+      is_repeated && !HasRecentWin() && reason != TrialReason::kLag ? cost_time : Duration::zero();
   ExtendBackoff(GetHistory(source).backoff, std::max(min_duration, tunables_.check_interval));
   if (reason == TrialReason::kHeadroom && !HasRecentWin())
     ExtendBackoff(headroom_backoff_, std::max(min_duration, tunables_.check_interval));
@@ -250,12 +250,20 @@ bool RouteTable::IsLinkCrowded() const {
          load.bytes_per_second >= kMinUtilization * load.peak_bytes_per_second;
 }
 
+// When a burst begins, the link's rate still covers the end of the previous one. A young transfer
+// therefore needs evidence of its own.
+bool RouteTable::HasHeadroom(const Trial& trial) const {
+  const LinkScheduler::Load load = downlink_.GetLoad();
+  return !IsLinkFull() && (trial.elapsed_time >= GetSettlingTime() ||
+                           trial.connection_bytes_per_second * load.connection_count <
+                               kMaxHeadroomUtilization * load.peak_bytes_per_second);
+}
+
 // A detour could get an equal share of the link, and has to be twice as fast as the direct path.
 bool RouteTable::IsLagging(const Trial& trial) const {
   const LinkScheduler::Load load = downlink_.GetLoad();
   return !trial.has_detour &&
-         std::min(trial.elapsed_time, trial.remaining_time) >=
-             kMinProbeRemainingFactor * tunables_.observation_time &&
+         std::min(trial.elapsed_time, trial.remaining_time) >= GetSettlingTime() &&
          tunables_.min_detour_speedup * trial.connection_bytes_per_second <
              load.bytes_per_second / (load.connection_count + 1);
 }

@@ -84,6 +84,8 @@ class RouteTable {
   // The adapter has not answered since `start_time`.
   void RecordSilentAdapter(NodeId source, uint8_t adapter_index, TimePoint start_time);
 
+  // After this time, a rate no longer depends on how its transfer began.
+  Duration GetSettlingTime() const { return 3 * tunables_.observation_time; }
   // True if this node receives at about its peak rate.
   bool IsLinkFull() const;
   // The transfer counts towards IsLinkCrowded until the result is destroyed.
@@ -108,6 +110,7 @@ class RouteTable {
   void ForgetDetour(const Route& route, double direct_bytes_per_second);
 
  private:
+  bool HasHeadroom(const Trial& trial) const;
   bool IsLagging(const Trial& trial) const;
   bool HasRecentWin() const;
   void ExtendBackoff(TrialBackoff& backoff, Duration min_duration) const;

@@ -207,7 +207,8 @@ void SimulatedNetwork::PartitionNodes(const std::vector<NodeId>& first_side,
 TimePoint SimulatedNetwork::ReserveTransmission(NodeId source, NodeId destination, uint64_t size,
                                                 uint8_t adapter_index) {
   const auto reserve = [&](RateLimit& limit) {
-    limit.idle_time = std::max(limit.idle_time, loop_.GetTime()) +
+    const Duration burst_time(limit.burst_bytes * std::nano::den / limit.bytes_per_second);
+    limit.idle_time = std::max(limit.idle_time, loop_.GetTime() - burst_time) +
                       Duration(size * std::nano::den / limit.bytes_per_second);
     return limit.idle_time;
   };

@@ -75,9 +75,13 @@ class SimulatedNetwork {
   // Limits the chunks in each direction of each adapter of `node`, also after a restart. Concurrent
   // transfers share the rate equally.
   void SetLinkRate(NodeId node, uint64_t bytes_per_second) { link_rates_[node] = bytes_per_second; }
-  // Limits the chunks that `source` sends to `destination`, in addition to both links.
-  void SetPathRate(NodeId source, NodeId destination, uint64_t bytes_per_second) {
-    paths_[{source, destination}].bytes_per_second = bytes_per_second;
+  // Limits the chunks that `source` sends to `destination`, in addition to both links. After an
+  // idle time, `burst_bytes` pass at once, as through a token bucket.
+  void SetPathRate(NodeId source, NodeId destination, uint64_t bytes_per_second,
+                   uint64_t burst_bytes = 0) {
+    RateLimit& limit = paths_[{source, destination}];
+    limit.bytes_per_second = bytes_per_second;
+    limit.burst_bytes = burst_bytes;
   }
   void ClearPathRate(NodeId source, NodeId destination) { paths_.erase({source, destination}); }
   // Queues `size` bytes on both links and on the path, and returns when they have passed all three.
@@ -122,6 +126,7 @@ class SimulatedNetwork {
 
   struct RateLimit {
     uint64_t bytes_per_second = 1'000'000'000;
+    uint64_t burst_bytes = 0;
     TimePoint idle_time;
   };
 

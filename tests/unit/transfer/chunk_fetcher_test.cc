@@ -61,7 +61,7 @@ class ChunkFetcherTest : public testing::TestWithParam<int> {
   ObjectDescriptor StoreObject(const std::vector<uint32_t>& holders,
                                uint64_t size = kFetchedBytes) {
     ObjectDescriptor object = MakeTestObject(++object_count_, size);
-    object.chunk_size = kMinChunkBytes;
+    object.chunk_size = chunk_size_;
     for (const uint32_t holder : holders) {
       EXPECT_TRUE(
           loop_.RunTask(StoreTestObject(loop_, *nodes_[holder].store, object, CopyPurpose::kPut))
@@ -134,6 +134,7 @@ class ChunkFetcherTest : public testing::TestWithParam<int> {
   SimulatedNetwork network_{loop_};
   SimulatedBulkPlane plane_{network_};
   std::deque<FetcherNode> nodes_;
+  uint32_t chunk_size_ = kMinChunkBytes;
   uint64_t object_count_ = 0;
   TaskGroup tasks_;
 };
@@ -164,6 +165,18 @@ TEST_P(ChunkFetcherTest, BurstsStayLevelOverSlowPaths) {
   const std::vector<SlowPath> paths = nodes_[kReader].transfer.ListSlowPaths();
   ASSERT_FALSE(paths.empty());
   EXPECT_EQ(paths.front().source, NodeId{1});
+}
+
+// For its first 100 ms, the slow path looks three times as fast as it is.
+TEST_P(ChunkFetcherTest, BurstsStayLevelOverASlowPathWithATokenBucket) {
+  chunk_size_ = 4 * kMinChunkBytes;
+  network_.SetPathRate(NodeId{1}, NodeId{kReader}, kFullRate / 20, 2 * kMinChunkBytes);
+  for (int burst = 0; burst < 3; ++burst) EXPECT_LT(RunBurst(burst_), kMaxBurstSeconds) << burst;
+  // A detour that is dropped in every burst takes the evidence for `status` with it.
+  for (int burst = 0; burst < 5; ++burst) {
+    EXPECT_LT(RunBurst(burst_), 0.85) << burst;
+    EXPECT_EQ(nodes_[kReader].transfer.ListSlowPaths().size(), 1) << burst;
+  }
 }
 
 TEST_P(ChunkFetcherTest, BurstsStayLevelIfEveryPathOfAReaderIsSlow) {
