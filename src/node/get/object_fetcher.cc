@@ -25,6 +25,7 @@ struct ObjectFetcher::SharedFetch {
 struct ObjectFetcher::InlineRead {
   Notifier changed;
   size_t failure_count = 0;
+  bool is_denied = false;
   std::optional<Bytes> data;
 };
 
@@ -192,7 +193,8 @@ Task<Result<ReaderList>> ObjectFetcher::FailAtSuspicion(NodeId tracker) {
   co_return Status(ErrorCode::kUnavailable, "the tracker is suspect");
 }
 
-Task<Result<Bytes>> ObjectFetcher::ReadRemoteInline(const VersionRecord& record) {
+Task<Result<Bytes>> ObjectFetcher::ReadRemoteInline(const VersionRecord& record,
+                                                    bool may_look_up_again) {
   const std::vector<NodeId> sources = ListSources(record);
   InlineRead read{Notifier(loop_)};
   TaskGroup requests;
@@ -200,8 +202,10 @@ Task<Result<Bytes>> ObjectFetcher::ReadRemoteInline(const VersionRecord& record)
   for (size_t index = 0; !read.data && read.failure_count < sources.size(); ++index) {
     if (index < sources.size()) requests.Spawn(ReadInlineFrom(sources[index], record, read));
     const bool can_hedge = index + 1 < sources.size();
-    const TimePoint hedge_time = can_hedge ? loop_.MakeDeadline(hedge_.GetTimeout()) : kNoDeadline;
-    co_await read.changed.Wait(hedge_time);
+    const bool is_last_wait = !can_hedge && read.is_denied && may_look_up_again;
+    co_await read.changed.Wait(can_hedge || is_last_wait ? loop_.MakeDeadline(hedge_.GetTimeout())
+                                                         : kNoDeadline);
+    if (is_last_wait) break;
   }
   if (read.data) co_return std::move(*read.data);
   co_return MakeError(ErrorCode::kUnavailable, "no holder sent version {} of {:?}", record.version,
@@ -223,6 +227,7 @@ Task<> ObjectFetcher::ReadInlineFrom(NodeId source, const VersionRecord& record,
   } else {
     if (data.ok()) rpc_.Send(source, VerifyCopyNotice{record.object.id});
     ++read.failure_count;
+    read.is_denied |= data.code() == ErrorCode::kNotFound;
   }
   read.changed.NotifyAll();
 }

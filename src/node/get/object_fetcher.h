@@ -48,8 +48,10 @@ class ObjectFetcher {
   SelectionFetcher& selections() { return selections_; }
   bool IsFetching(ObjectId object) const { return fetches_.contains(object); }
 
-  // Returns the verified bytes of an inline object from another holder, without storing them.
-  Task<Result<Bytes>> ReadRemoteInline(const VersionRecord& record);
+  // Returns the verified bytes of an inline object from another holder, without storing them. If
+  // a holder lacks it, `record` is probably outdated. With `may_look_up_again`, the call then waits
+  // for the other holders only as long as for a hedge.
+  Task<Result<Bytes>> ReadRemoteInline(const VersionRecord& record, bool may_look_up_again = false);
 
   // Returns the other holders of `record`, in random order but with the responsive ones first.
   std::vector<NodeId> ListSources(const VersionRecord& record) const {

@@ -72,7 +72,8 @@ Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord& record, 
                                                          bool ignores_group_loss,
                                                          Status& last_error) {
   for (uint32_t failure_count = 1;; ++failure_count) {
-    Result<OpenedObject::Data> data = co_await OpenFromHolders(record, access);
+    Result<OpenedObject::Data> data =
+        co_await OpenFromHolders(record, access, /*is_first_attempt=*/failure_count == 1);
     if (data.ok()) co_return OpenedObject{std::move(record), std::move(*data)};
     last_error = data.status();
 
@@ -92,7 +93,7 @@ Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord& record, 
       if (peer) {
         VersionRecord peer_record = record;
         peer_record.replicas = {ReplicaId{.node = *peer}};
-        data = co_await OpenFromHolders(peer_record, access);
+        data = co_await OpenFromHolders(peer_record, access, /*is_first_attempt=*/false);
         if (data.ok()) co_return OpenedObject{std::move(record), std::move(*data)};
       }
       const TimePoint retry_time = loop_.MakeDeadline(view_.settings().GetSuspicionTimeout() / 4);
@@ -103,15 +104,17 @@ Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord& record, 
 }
 
 Task<Result<OpenedObject::Data>> ObjectReader::OpenFromHolders(const VersionRecord& record,
-                                                               Access access) {
+                                                               Access access,
+                                                               bool is_first_attempt) {
   if (access == Access::kSelection) co_return LocateHolders(record);
-  if (record.object.IsInline()) co_return co_await ReadInline(record);
+  if (record.object.IsInline()) co_return co_await ReadInline(record, is_first_attempt);
   if (access == Access::kSharedMemory) co_return co_await LoadIntoArena(record);
   co_await fetcher_.FetchIfPopular(record);
   co_return LocateHolders(record);
 }
 
-Task<Result<OpenedObject::Data>> ObjectReader::ReadInline(const VersionRecord& record) {
+Task<Result<OpenedObject::Data>> ObjectReader::ReadInline(const VersionRecord& record,
+                                                          bool is_first_attempt) {
   if (fetcher_.IsFetching(record.object.id)) {
     std::ignore = co_await fetcher_.Fetch(record, CopyPurpose::kRead, loop_.GetTime());
   }
@@ -120,7 +123,7 @@ Task<Result<OpenedObject::Data>> ObjectReader::ReadInline(const VersionRecord& r
     Result<Bytes> local_data = co_await store_.ReadInlineCopy(copy);
     if (local_data.ok()) co_return OpenedObject::Data(std::move(*local_data));
   }
-  Result<Bytes> data = co_await fetcher_.ReadRemoteInline(record);
+  Result<Bytes> data = co_await fetcher_.ReadRemoteInline(record, is_first_attempt);
   ROSTRUM_CO_RETURN_IF_ERROR(data);
   co_return OpenedObject::Data(std::move(*data));
 }

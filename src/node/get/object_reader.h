@@ -58,8 +58,9 @@ class ObjectReader {
   // Updates `record` and `last_error` after each attempt that fails.
   Task<Result<OpenedObject>> OpenWithRetries(VersionRecord& record, Access access,
                                              bool ignores_group_loss, Status& last_error);
-  Task<Result<OpenedObject::Data>> OpenFromHolders(const VersionRecord& record, Access access);
-  Task<Result<OpenedObject::Data>> ReadInline(const VersionRecord& record);
+  Task<Result<OpenedObject::Data>> OpenFromHolders(const VersionRecord& record, Access access,
+                                                   bool is_first_attempt);
+  Task<Result<OpenedObject::Data>> ReadInline(const VersionRecord& record, bool is_first_attempt);
   Task<Result<OpenedObject::Data>> LoadIntoArena(const VersionRecord& record);
   bool IsInMemory(ObjectId object) const;
   Result<OpenedObject::Data> LocateHolders(const VersionRecord& record) const;

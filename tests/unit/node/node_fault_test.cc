@@ -120,6 +120,34 @@ TEST_F(NodeFaultTest, PutSyncsItsReplicasOnceItsStreamBecomesDurable) {
   EXPECT_LT(ToSeconds(loop_.GetTime() - start_time), 1);
 }
 
+// The get asks the holders in a random order, and the other one is 100 ms later if it is second.
+TEST_F(NodeFaultTest, GetOfARetiredVersionDoesNotWaitForAHolderBehindACutPath) {
+  ChangeStream(StreamOptions{.keep_last = 1});
+  const auto holds_replica = [](const SimulatedHost& host) {
+    return host.process->store->GetUsage().ram_used_bytes > 0;
+  };
+  int retired_count = 0;
+  for (Version version = 1; version < 16; version += 2) {
+    ASSERT_TRUE(PutObject().ok());
+    loop_.RunFor(5s);
+    SimulatedHost& reader_host = *std::ranges::find_if_not(space_.hosts(), holds_replica);
+    SimulatedSession reader(loop_, reader_host);
+    ASSERT_TRUE(loop_.RunTask(reader.SendHello()).ok());
+    space_.network().BlockLink(reader_host.id, local_host_.id);
+    const session::GetRequest request{
+        .name = "data/0", .selector = {.version = version}, .timeout = kTimeout};
+    const Future<Result<session::GetRequest::Reply>> reply(loop_);
+    TaskGroup get;
+    get.Spawn(ResolveFuture(reader.Call(request, kTimeout), reply));
+    loop_.RunFor(10ms);
+    ASSERT_TRUE(PutObject().ok());
+    ASSERT_TRUE(loop_.RunUntil([&] { return reply.IsReady(); }, 500ms)) << version;
+    retired_count += reply.GetValue().code() == ErrorCode::kRetired ? 1 : 0;
+    space_.network().HealPartitions();
+  }
+  EXPECT_GT(retired_count, 0);
+}
+
 TEST_F(NodeFaultTest, GetLeavesAHungLocalDiskForAnotherReplica) {
   for (int count = 0; count < 60; ++count) {
     ASSERT_TRUE(PutObject().ok());
