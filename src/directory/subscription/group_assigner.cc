@@ -264,8 +264,14 @@ void GroupAssigner::RefreshSummary() {
                          FindKnownMedian(std::move(receive_noise))},
               .min_load = std::numeric_limits<double>::infinity(),
               .expiry = now + tunables_.GetReportInterval(members_.size())};
+  const auto is_overdue = [&](const MemberModel& member) {
+    return member.Forecast(summary_.median, now).is_overdue;
+  };
+  // The few others would get every name, and their links would hold up the producers.
+  const bool is_stalled =
+      2 * std::ranges::count_if(members_ | std::views::values, is_overdue) > std::ssize(members_);
   for (MemberModel& member : members_ | std::views::values) {
-    member.UpdateWeight(summary_.median, typical_size_, now);
+    member.UpdateWeight(is_stalled ? MemberSpeeds() : summary_.median, typical_size_, now);
     if (view_.IsDegraded(member.description().node)) member.MinimizeWeight();
     summary_.name_count += static_cast<double>(member.state().name_count);
     if (!IsAvailable(member)) continue;
@@ -405,6 +411,7 @@ MemberModel* GroupAssigner::ChoosePlannedMember(const PlanVersionRequest& reques
            (is_near ? size * summary_.median.seconds_per_byte : 0);
   };
   double max_finish = std::numeric_limits<double>::infinity();
+  double max_planned_bytes = max_finish;
   if (owner != nullptr && IsAvailable(*owner)) {
     Candidate candidate{owner, owner->Forecast(summary_.median, now)};
     AddUpcomingWork(candidate, request.name, even_split);
@@ -415,14 +422,22 @@ MemberModel* GroupAssigner::ChoosePlannedMember(const PlanVersionRequest& reques
     const double lateness_factor =
         has_waited ? 1 : tunables_.lateness_factor * std::exp(2 * summary_.median.receive_noise);
     if (finish <= lateness_factor * even_split) return owner;
+    // If most members are behind, the puts must not all wait for the links of the others.
+    if (candidate.forecast.is_overdue || candidate.forecast.has_backlog)
+      max_planned_bytes =
+          2 * size * std::ceil(summary_.name_count / static_cast<double>(members_.size()));
     const double median_cost = MemberForecast{summary_.median}.GetCost(size);
     max_finish = predict_finish(candidate) - std::max(min_gain, median_cost / 2);
   }
   std::vector<Candidate> candidates = ListCandidates(request.name);
   for (Candidate& candidate : candidates) AddUpcomingWork(candidate, request.name, even_split);
   std::erase_if(candidates, [&](const Candidate& candidate) {
-    return predict_finish(candidate) > max_finish ||
-           (owner != nullptr && candidate.forecast.is_overdue);
+    const MemberForecast& forecast = candidate.forecast;
+    // The forecast of a backlog is rough, and the name's later versions would wait in two queues.
+    const double margin = forecast.has_backlog ? 2 : 1;
+    return margin * predict_finish(candidate) > max_finish ||
+           forecast.receive_backlog / forecast.speeds.seconds_per_byte >= max_planned_bytes ||
+           (owner != nullptr && forecast.is_overdue);
   });
   if (candidates.empty()) return owner;
 
@@ -524,6 +539,7 @@ MemberModel* GroupAssigner::ChooseTransferDestination(MemberModel& source,
     const bool is_near = IsInDomainOf(*candidate.member, transfer.producer);
     // If every link lags, the cause is not the member.
     if (candidate.member == &source || candidate.forecast.is_overdue ||
+        candidate.forecast.has_backlog ||
         !candidate.member->link().IsOnPaceSince(
             std::min(source.link().on_pace_time(), now - tunables_.min_measurement_time)) ||
         (is_near && !transfer.is_committed)) {
@@ -573,8 +589,12 @@ void GroupAssigner::MoveBacklog(MemberModel& source, const std::vector<BacklogOf
       ++comparison_count;
       const bool is_polling = member->state().is_waiting || member->state().held_count > 0;
       if (member == &source || other.is_overdue || !is_polling) continue;
-      // A second transfer must not take the link from a first one.
-      if (offer.byte_count >= kMinCostlyTransferBytes && other.is_receiving) continue;
+      // A second transfer must not take the link from a first one. It also abandons the objects on
+      // the source's node, so it waits until the destination would otherwise run out of work.
+      if (offer.byte_count >= kMinCostlyTransferBytes &&
+          (other.is_receiving || other.has_queue || other.has_backlog)) {
+        continue;
+      }
       if (offer.is_missing && !other.is_idle) continue;
       if (member->GetOwnSpeeds().service_seconds == 0) {
         other.speeds.service_seconds =
@@ -594,9 +614,10 @@ void GroupAssigner::MoveBacklog(MemberModel& source, const std::vector<BacklogOf
     RecordRelief(source);
     schedule_.MoveName(offer.name, destination->id());
     if (is_planned) MovePlan(offer.first_object, *destination);
-    // Its next report is the first that can show the versions.
-    destination->ExpectWorkUntil(now + FromSeconds(min_finish) +
-                                 tunables_.GetReportInterval(members_.size()));
+    // Its next report is the first that can show the versions. Those of a held name come later.
+    destination->ExpectWork(
+        now + FromSeconds(min_finish) + tunables_.GetReportInterval(members_.size()),
+        now + (offer.is_held ? tunables_.probation_time : tunables_.idle_report_interval));
     if (offer.version_count == 0) return;  // The source's backlog does not show the effect yet.
     forecast.compute_backlog -= version_count * forecast.speeds.service_seconds;
   }

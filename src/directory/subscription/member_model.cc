@@ -29,6 +29,7 @@ void MemberModel::SetState(const MemberState& state, uint64_t group_completion_c
     group_completion_count_ = group_completion_count;
     if (!state.busy_time) expected_finish_time_ = {};
   }
+  if (now >= expected_work_expiry_) expected_finish_time_ = {};
   // The part of a change that goes in the direction of the adjustment is taken for it.
   const double change = static_cast<double>(state.load) - static_cast<double>(state_.load);
   load_adjustment_ = std::clamp(load_adjustment_ - change, std::min(load_adjustment_, 0.0),
@@ -36,6 +37,7 @@ void MemberModel::SetState(const MemberState& state, uint64_t group_completion_c
   if (now >= load_adjustment_expiry_) load_adjustment_ = 0;
   state_ = state;
   report_time_ = now;
+  if (!first_report_time_) first_report_time_ = now;
 }
 
 void MemberModel::ForgetOutdatedSpeeds(uint64_t min_group_completion_count, TimePoint now) {
@@ -118,8 +120,11 @@ MemberForecast MemberModel::Forecast(const MemberSpeeds& median, TimePoint now) 
   if (seconds_per_byte == 0) seconds_per_byte = kAssumedSecondsPerByte;
 
   const double busy_seconds = GetBusySeconds(now);
-  forecast.is_overdue =
-      busy_seconds > 2 * std::max(service_seconds, hold_seconds) + ToSeconds(tunables_.min_gain);
+  const Duration poll_age = state_.last_poll_age.value_or(now - first_report_time_.value_or(now));
+  const double absent_seconds =
+      state_.held_count > 0 ? 0 : ToSeconds(poll_age - tunables_.idle_report_interval);
+  forecast.is_overdue = std::max(busy_seconds, absent_seconds) >
+                        2 * std::max(service_seconds, hold_seconds) + ToSeconds(tunables_.min_gain);
   if (busy_seconds > hold_seconds) service_seconds = std::max(service_seconds, 0.75 * busy_seconds);
   if (state_.busy_time)
     forecast.current_remainder = PredictRemainder(service_seconds, busy_seconds);
@@ -141,8 +146,11 @@ MemberForecast MemberModel::Forecast(const MemberSpeeds& median, TimePoint now) 
   forecast.receive_backlog = static_cast<double>(link_.missing_bytes()) * seconds_per_byte;
   // A planned version may wait for the very ones that this member could take from another.
   forecast.is_receiving = link_.IsReceiving();
-  forecast.is_idle = state_.is_waiting && state_.held_count + state_.queued_count == 0 &&
-                     !forecast.is_receiving && now >= expected_finish_time_;
+  forecast.has_queue = state_.queued_count > 0 || now < expected_finish_time_;
+  forecast.has_backlog =
+      state_.queued_count + state_.held_count > 2 * std::max<uint64_t>(state_.name_count, 1);
+  forecast.is_idle =
+      state_.is_waiting && state_.held_count == 0 && !forecast.has_queue && !forecast.is_receiving;
   return forecast;
 }
 

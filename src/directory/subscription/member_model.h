@@ -59,7 +59,12 @@ struct MemberForecast {
   bool is_idle = false;  // It waits in a poll, has no event, and receives nothing.
   // It processes several versions at once and none waits, so it may be faster than it has shown.
   bool has_spare_threads = false;
-  bool is_overdue = false;  // It has completed nothing for much longer than usual.
+  // It has completed nothing for much longer than usual, or has stopped polling.
+  bool is_overdue = false;
+  // Events wait on its node, or are on their way from another member. Their objects may be missing,
+  // which `receive_backlog` does not show.
+  bool has_queue = false;
+  bool has_backlog = false;  // More versions wait than one burst of its names has.
 };
 
 // What a group's assigner knows about one member: a server with a link in front of it.
@@ -95,8 +100,11 @@ class MemberModel {
     return plan_time_ && now < *plan_time_ + tunables_.probation_time;
   }
   void AddPlan(ObjectId object, PlannedTransfer transfer, TimePoint now);
-  // Counts versions that are on their way from another member.
-  void ExpectWorkUntil(TimePoint finish_time) { expected_finish_time_ = finish_time; }
+  // Counts versions that are on their way from another member, until its reports must show them.
+  void ExpectWork(TimePoint finish_time, TimePoint expiry) {
+    expected_finish_time_ = finish_time;
+    expected_work_expiry_ = expiry;
+  }
   // Counts a change of its names that its reports do not show yet.
   void AdjustLoad(double rate, TimePoint now);
   // It has lost a version because it would have been late.
@@ -126,11 +134,13 @@ class MemberModel {
   const GroupTunables& tunables_;
   MemberState state_;
   TimePoint report_time_;
+  std::optional<TimePoint> first_report_time_;
   uint32_t weight_ = kDefaultMemberWeight;
 
   ReceiveLink link_;
   std::optional<TimePoint> plan_time_;
   TimePoint expected_finish_time_;
+  TimePoint expected_work_expiry_;
   double load_adjustment_ = 0;
   TimePoint load_adjustment_expiry_;
 

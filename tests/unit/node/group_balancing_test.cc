@@ -20,7 +20,7 @@ struct BurstFigures {
   double byte_ratio = 0;      // Bytes through the members' links for each byte put.
 };
 
-// A burst begins every second, and its puts start within 20 ms.
+// A burst begins every `period_`, and its puts start within 20 ms.
 class GroupBalancingTest : public SubscriptionFixture {
  protected:
   void StartGroup(size_t member_count, Duration processing_time, double noise = 0) {
@@ -71,7 +71,7 @@ class GroupBalancingTest : public SubscriptionFixture {
       }
       put_count_ += name_count;
       put_bytes_ += name_count * size;
-      loop_.RunFor(loop_.GetTimeUntil(burst_times_.back() + 1s));
+      loop_.RunFor(loop_.GetTimeUntil(burst_times_.back() + period_));
     }
   }
 
@@ -106,6 +106,8 @@ class GroupBalancingTest : public SubscriptionFixture {
                                figures.moved_fraction, figures.byte_ratio));
     return figures;
   }
+
+  Duration period_ = 1s;
 
  private:
   std::vector<TimePoint> burst_times_;
@@ -428,6 +430,72 @@ TEST_P(CampaignTest, SlowProducersDoNotUnsettleTheGroup) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CampaignTest, testing::Range(0, 4));
+
+struct StallCase {
+  size_t previous_burst_count = 0;
+  size_t later_burst_count = 0;
+  size_t thread_count = 0;
+  bool has_late_member = false;  // It joins during the stall, and so has no work at first.
+  double max_byte_ratio = 1.02;
+  double max_drain_seconds = 0;
+};
+
+class StallTest : public GroupBalancingTest, public testing::WithParamInterface<StallCase> {};
+
+// No member polls for 12 bursts, and each node takes 18 of its 36 versions. The other 18 need 27 s
+// of its link afterwards, and each version needs 0.5 s of its member.
+TEST_P(StallTest, VersionsAreDeliveredWhereTheyWereStored) {
+  constexpr size_t kMemberCount = 10;
+  constexpr size_t kNameCount = 3 * kMemberCount;
+  constexpr uint64_t kSize = 300'000'000;
+  const StallCase& stall = GetParam();
+  period_ = 5s;
+  prefetch_budget_bytes_ = 2 * kSize;
+  StartCampaign(kMemberCount, kNameCount, 200e6, /*seed=*/0, /*domain_count=*/25);
+  for (TestConsumer& consumer : consumers_) {
+    consumer.processing_time = 500ms;
+    consumer.processing_noise = 0.1;
+    consumer.thread_count = stall.thread_count;
+  }
+  RunBursts(stall.previous_burst_count, kNameCount, kSize);
+  loop_.RunFor(period_);
+  for (TestConsumer& consumer : consumers_) consumer.is_stalled = true;
+  loop_.RunFor(1s);
+
+  std::map<NodeId, size_t> plan_counts;
+  declines_delivery_ = [&](NodeId node) { return ++plan_counts[node] > 18; };
+  RunBursts(2, kNameCount, kSize);
+  if (stall.has_late_member) {
+    TestConsumer& consumer = Subscribe(0, {"a/*"}, "g");
+    link_rates_[GetNodeId(0)] = 200e6;
+    consumer.processing_time = 500ms;
+    consumer.is_stalled = true;
+    StartPolling(consumer);
+  }
+  RunBursts(10, kNameCount, kSize);
+  declines_delivery_ = nullptr;
+  for (const auto& [node, plan_count] : plan_counts) EXPECT_LE(plan_count, 90);
+
+  const TimePoint end_time = loop_.GetTime();
+  for (TestConsumer& consumer : consumers_) consumer.is_stalled = false;
+  RunBursts(stall.later_burst_count, kNameCount, kSize);
+  const BurstFigures figures = Measure(0);
+  EXPECT_LE(figures.byte_ratio, stall.max_byte_ratio);
+  for (const TestConsumer& consumer : consumers_) {
+    ASSERT_GE(consumer.events.size(), 18);
+    EXPECT_LE(ToSeconds(std::ranges::max(consumer.start_times) - end_time),
+              stall.max_drain_seconds);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Cases, StallTest,
+    testing::Values(
+        StallCase{.max_drain_seconds = 40},
+        StallCase{.previous_burst_count = 3, .thread_count = 1, .max_drain_seconds = 31},
+        StallCase{.has_late_member = true, .max_byte_ratio = 1.1, .max_drain_seconds = 45},
+        // The six further bursts need another 27 s of each link.
+        StallCase{.previous_burst_count = 3, .later_burst_count = 6, .max_drain_seconds = 70}));
 
 // A shard gets a new leader after every fifth burst, some links are slow, and so are messages.
 class RandomTunablesTest : public GroupBalancingTest, public testing::WithParamInterface<int> {};

@@ -165,10 +165,12 @@ Task<> SubscriptionFixture::RunPut(std::string name, uint64_t size, size_t produ
   const std::optional<NodeId> first_node = co_await QueryConsumer(request);
   if (first_node) planned_nodes_.push_back(*first_node);
   if (first_node && link_rates_.contains(*first_node)) {
-    standby_count_ += is_near(*first_node) ? 1 : 0;
+    const bool needs_standby =
+        is_near(*first_node) || (declines_delivery_ && declines_delivery_(*first_node));
+    standby_count_ += needs_standby ? 1 : 0;
     const NodeId standby_node = GetNodeId(nodes_.size());  // It has no link of its own.
-    Transfer* transfer = &StartTransfer(producer, is_near(*first_node) ? standby_node : *first_node,
-                                        request.object, size);
+    Transfer* transfer =
+        &StartTransfer(producer, needs_standby ? standby_node : *first_node, request.object, size);
     if (get_path_time_) {
       transfer->path_rate = static_cast<double>(size) / ToSeconds(get_path_time_(name));
       transfer->flow.link_rates.push_back(&transfer->path_rate);
@@ -305,7 +307,8 @@ void SubscriptionFixture::ResumeOnNode(TestConsumer& consumer, size_t node_index
   Node& node = nodes_[node_index];
   ObjectAccess access{
       std::bind_front(&SubscriptionFixture::OpenObject, this, GetNodeId(node_index)),
-      std::bind_front(&SubscriptionFixture::PrefetchObject, this, GetNodeId(node_index)), kGiB};
+      std::bind_front(&SubscriptionFixture::PrefetchObject, this, GetNodeId(node_index)),
+      prefetch_budget_bytes_};
   access.get_received_bytes =
       std::bind_front(&SubscriptionFixture::GetReceivedBytes, this, GetNodeId(node_index));
   consumer.node_index = node_index;
@@ -384,7 +387,10 @@ Task<> SubscriptionFixture::AcknowledgeAt(TimePoint time, ReceivedEvent event) {
 }
 
 Task<> SubscriptionFixture::ConsumeEvents(TestConsumer& consumer) {
-  while (!consumer.has_ended) consumer.has_ended = co_await ConsumeBatch(consumer);
+  while (!consumer.has_ended) {
+    while (consumer.is_stalled) co_await Sleep(loop_, 100ms);
+    consumer.has_ended = co_await ConsumeBatch(consumer);
+  }
 }
 
 void SubscriptionFixture::StartPolling(TestConsumer& consumer) {

@@ -61,6 +61,7 @@ struct TestConsumer {
   size_t node_index = 0;
   session::SubscribeRequest request;  // Has the current positions.
   bool acknowledges = true;
+  bool is_stalled = false;  // It begins no poll meanwhile.
   Duration processing_time{};
   double processing_noise = 0;  // The standard deviation of its logarithm.
   // If set, it processes events in a pool of this many threads, and polls meanwhile.
@@ -126,6 +127,9 @@ class SubscriptionFixture : public testing::Test {
   bool puts_wait_for_predecessor_ = false;  // Otherwise only their commits do.
   std::vector<NodeId> planned_nodes_;       // The first consumer's node of each put.
   size_t standby_count_ = 0;                // The puts whose replica was not their delivery.
+  // If set, returns whether a consumer's node declines a put, which then takes a standby replica.
+  std::function<bool(NodeId node)> declines_delivery_;
+  uint64_t prefetch_budget_bytes_ = kGiB;
   GroupTunables tunables_;
   session::SubscribeRequest request_defaults_;  // For the options of a queue.
 
