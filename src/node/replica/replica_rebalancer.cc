@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "base/future.h"
+#include "base/hash.h"
 #include "store/admission.h"
 
 namespace rostrum {
@@ -19,7 +20,17 @@ ReplicaRebalancer::ReplicaRebalancer(EventLoop& loop, ClusterView& view, Store& 
   map_follower_.Spawn(FollowMap());
 }
 
-void ReplicaRebalancer::HandleRefusedPut() {
+// Each attempt of a put has another object id.
+void ReplicaRebalancer::HandleRefusedPut(std::string_view name) {
+  constexpr size_t kMaxRefusedNameCount = 1024;
+  constexpr Duration kMaxRetryDelay = std::chrono::seconds(1);  // A put retries within 300 ms.
+  if (refusal_times_.size() >= kMaxRefusedNameCount) refusal_times_.clear();
+  const auto [entry, is_new] = refusal_times_.try_emplace(HashText(name));
+  const TimePoint previous_time = std::exchange(entry->second, loop_.GetTime());
+  if (!is_new && !loop_.HasPassed(previous_time + kMaxRetryDelay)) StartPass();
+}
+
+void ReplicaRebalancer::StartPass() {
   if (pass_.GetTaskCount() == 0 && loop_.HasPassed(retry_time_) && ExceedsShare(kRebalancedShare))
     pass_.Spawn(RunPass());
 }
@@ -38,7 +49,7 @@ Task<> ReplicaRebalancer::FollowMap() {
       co_await Sleep(loop_, failure_timeout);
       retry_time_ = {};
     }
-    if (ExceedsShare(1)) HandleRefusedPut();
+    if (ExceedsShare(1)) StartPass();
   }
 }
 

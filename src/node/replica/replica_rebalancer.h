@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+#include <string_view>
 #include <vector>
 
 #include "node/replica/replica_overflow.h"
@@ -27,8 +29,11 @@ class ReplicaRebalancer {
   ReplicaRebalancer(EventLoop& loop, ClusterView& view, Store& store, ReplicaClaims& claims,
                     ReplicaOverflow& overflow, RebalancingTunables tunables = {});
 
-  // Call it after the store has refused a put's copy.
-  void HandleRefusedPut();
+  // Call it after the store has refused a put's copy. Most such puts succeed on another node, for
+  // one transfer less than a move. So this acts only once the put has returned to this node.
+  void HandleRefusedPut(std::string_view name);
+  // Starts to move replicas if this node is full.
+  void StartPass();
 
  private:
   Task<> FollowMap();
@@ -43,6 +48,7 @@ class ReplicaRebalancer {
   ReplicaClaims& claims_;
   ReplicaOverflow& overflow_;
   const RebalancingTunables tunables_;
+  boost::container::flat_map<uint64_t, TimePoint> refusal_times_;  // By the hash of the name.
   std::vector<ObjectId> candidates_;
   size_t failure_count_ = 0;
   TimePoint retry_time_;

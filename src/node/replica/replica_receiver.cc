@@ -82,9 +82,13 @@ Task<Result<std::shared_ptr<Copy>>> ReplicaReceiver::CreateCopy(ObjectDescriptor
   if (copy.ok() && is_delivery) last_delivery_ = object.id;
   if (copy.code() == ErrorCode::kBackpressure) {
     relocator_.HandleRefusedPut(object, options);
-    // A lagging consumer's versions would move away for the next ones, and then have to return.
-    const bool is_lagging = is_delivery && store_.FindCopy(last_delivery_) != nullptr;
-    if (!is_lagging && !store_.HasCapacityFor(object, options)) rebalancer_.HandleRefusedPut();
+    if (store_.HasCapacityFor(object, options)) co_return copy;
+    if (!is_delivery) {
+      rebalancer_.HandleRefusedPut(object.name);
+    } else if (store_.FindCopy(last_delivery_) == nullptr) {
+      // A lagging consumer's versions would move away for the next ones, and then have to return.
+      rebalancer_.StartPass();
+    }
   }
   co_return copy;
 }

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "support/simulated_session.h"
+#include "support/test_objects.h"
 
 namespace rostrum {
 namespace {
@@ -154,6 +155,34 @@ TEST_F(LaggingConsumerTest, FullNodeKeepsItsVersions) {
   const TransferCounters counters = consumer.transfer->GetCounters();
   EXPECT_GT(counters.received_bytes, 2 * kLargeObjectBytes);
   EXPECT_EQ(counters.sent_bytes, counters.relayed_bytes);
+}
+
+TEST_F(LaggingConsumerTest, FullNodeMovesVersionsOnlyForAPutThatReturns) {
+  CreateStream({.until_consumed = {"analysis"}});
+  JoinGroup(1);
+  SimulatedProcess& consumer = *space_.hosts()[1].process;
+  consumer.store->SetUsableShares({.bytes = 0.05});
+  for (; put_.timestamp <= 10; ++put_.timestamp) {
+    WriteObject();
+    CommitAndListHolders();
+  }
+  StoreReplicaRequest request{.object = MakeTestObject(1, kLargeObjectBytes)};
+  request.object.name = "snapshot/1";
+  const auto count_moved_bytes = [&](int attempt_count) {
+    const NodeId node = MakeNodeId("n1");
+    Rpc& rpc = space_.network().GetRpc(node, Plane::kData);
+    for (int count = 0; count < attempt_count; ++count) {
+      loop_.RunFor(300ms);
+      EXPECT_EQ(loop_.RunTask(rpc.Call(node, request, kNoDeadline)).code(),
+                ErrorCode::kBackpressure);
+    }
+    loop_.RunFor(10s);
+    const TransferCounters counters = consumer.transfer->GetCounters();
+    return counters.sent_bytes - counters.relayed_bytes;
+  };
+  EXPECT_EQ(count_moved_bytes(1), 0);
+  EXPECT_EQ(count_moved_bytes(1), 0);
+  EXPECT_GT(count_moved_bytes(2), 0);
 }
 
 TEST_F(LargePutTest, TimingsDivideThePutIntoItsPhases) {
