@@ -28,6 +28,23 @@ whose source's link becomes slow, which `SlowRepairTest` requires; without it th
 - **Hedging every slow transfer of an idle source at once** took 1.55 to 1.63 times the limit when the link itself had become slow: each hedge ran until it had two chunks.
 - **A wider window alone** makes each transfer look slow, and starts more of those hedges.
 
+## Needless hedges of a slow source
+
+`SlowRepairTest.HedgesCostLittleIfTheSourceIsSlow` allows 1.15 times the link's limit, and 5 of 40 seeds took 1.165. Those started a second hedge before the first had been
+compared. The other columns are the mean and the worst of 12 seeds of `RepairTimeTest`.
+
+| | Slow source, 40 seeds | Slow paths | Slow targets | Slow and loaded |
+| --- | --- | --- | --- | --- |
+| Before | 1.144, 1.165 | 1.48, 2.17 | 1.49, 2.01 | 1.47, 1.71 |
+| No hedge while the source keeps a total rate that a hedge did not raise, and no wait of 4 s | 1.134, 1.191 | 1.52, 2.75 | 1.44, 1.69 | |
+| **No hedge for 1 s after one to a fast target began; 16 s instead of 8 s after the second such loss** | 1.135, 1.144 | 1.46, 1.95 | 1.48, 2.35 | 1.43, 1.63 |
+
+The second row mistook a source whose other transfers had just ended for a saturated one.
+
+We had blamed the hedges for all of that 14%. A run with a single hedge still took 1.129. Nearly all of it is lost when the transfers become overdue:
+each reconnects in its new class and discards the chunk in transit, which is an eighth of an object in this test. A change of class in place would save that. It is not built, because
+a large object loses only a small part.
+
 ## Not built
 
 - **Batches that the source schedules.** The source's `LinkScheduler` already orders the chunks of all shards, and the even case is at its limit. What the leader lacked

@@ -407,8 +407,8 @@ Task<> RepairScheduler::MonitorSource(NodeId source_node) {
 }
 
 // Unless the source's link is mostly idle, a hedge takes bandwidth from its other transfers. It
-// then waits until none of them has ended for a while. Each hedge that gains nothing doubles the
-// source's delay.
+// then waits until none of them has ended for a while. Each hedge that gains nothing multiplies
+// the source's delay.
 Task<> RepairScheduler::HedgeSlowTransfer(Transfer transfer, RepairRace& race) {
   EventLoop& loop = context_.loop();
   Source& source = sources_[transfer.source];
@@ -435,6 +435,8 @@ Task<> RepairScheduler::HedgeSlowTransfer(Transfer transfer, RepairRace& race) {
     ReplicateVersionRequest request = MakeRequest(transfer);
     request.may_compact = false;
     source.next_hedge_time = loop.MakeDeadline(GetHedgeInterval());
+    // Its outcome shows whether the source is the cause, so further hedges wait for a comparison.
+    if (fast_target) source.backoff_end_time = loop.MakeDeadline(2 * GetHedgeInterval());
     const double spare_rate = std::exchange(source.spare_bytes_per_second, 0);
     race.StartAttempt(transfer.target, RequestReplica(transfer, std::move(request)));
     co_await race.CancelSlowerAttempt(spare_rate / kMinHedgeSpeedup);
@@ -443,7 +445,7 @@ Task<> RepairScheduler::HedgeSlowTransfer(Transfer transfer, RepairRace& race) {
     source.hedge_backoff =
         std::ranges::count(race.targets(), slow_target) == 0
             ? Duration::zero()
-            : std::clamp(2 * source.hedge_backoff, min_backoff, 4 * context_.GetFailureTimeout());
+            : std::clamp((fast_target ? 4 : 2) * source.hedge_backoff, min_backoff, 4 * context_.GetFailureTimeout());
     source.backoff_end_time = loop.MakeDeadline(source.hedge_backoff);
   }
 }

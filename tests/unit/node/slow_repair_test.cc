@@ -118,7 +118,8 @@ TEST_P(SlowRepairTest, StatusThatShowsADeathCountsItsVersions) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SlowRepairTest, testing::Range(0, 3));
+// Seed 8 started two hedges at once.
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowRepairTest, testing::Values(0, 1, 2, 8));
 
 }  // namespace
 }  // namespace rostrum
