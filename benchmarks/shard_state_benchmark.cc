@@ -28,6 +28,8 @@ struct Options {
   uint64_t cycle_count = 150'000'000;
   uint64_t name_count = 600;
   uint64_t node_count = 1000;
+  bool has_sequences = true;
+  bool has_steps = true;
 };
 
 uint64_t GetHeapBytes() {
@@ -74,9 +76,9 @@ class ShardWorkload {
         .object = {{MixBits(name_index), number},
                    fmt::format("snapshot/{}", name_index),
                    300 * kMiB},
-        .checksum = random_(),
-        .metadata = {.step = number},
-        .sequence = number};
+        .checksum = random_()};
+    if (options_.has_steps) request.metadata.step = number;
+    if (options_.has_sequences) request.sequence = number;
     const ReplicaClaim claim = MakeClaimOutsideDomainOf(std::nullopt);
     request.claims = {claim, MakeClaimOutsideDomainOf(claim.id.node)};
     const CommitReply reply = Apply(request);
@@ -291,6 +293,8 @@ int main(int argc, char** argv) {
   app.require_subcommand(1)->fallthrough();
   app.add_option("--names", options.name_count)->check(CLI::PositiveNumber);
   app.add_option("--nodes", options.node_count)->check(CLI::Range(2, 100'000));
+  app.add_flag("!--no-sequences", options.has_sequences, "Put without sequences");
+  app.add_flag("!--no-steps", options.has_steps, "Put without steps");
   app.add_subcommand("capacity", "Memory and pauses with many live versions")
       ->callback([&] { rostrum::MeasureCapacity(options); })
       ->add_option("--versions", options.version_count)
