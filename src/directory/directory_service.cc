@@ -46,6 +46,7 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ReadState<IsNameLaggingRequest>);
     AddRoute(&Shard::ReadState<ListNameStatesRequest>);
     AddRoute(&Shard::ProposeRequest<RestoreNameRequest>);
+    AddRoute(&Shard::ProposeRequest<RestoreNameBatchRequest>);
     AddRoute(&Shard::ProposeRequest<RetireRequest>);
     AddRoute(&Shard::ProposeRequest<RetireMatchingRequest>);
     AddRoute(&Shard::ProposeRequest<OfferReplicasRequest>);

@@ -6,7 +6,7 @@
 
 #include "protocol/batch_messages.h"
 #include "protocol/lineage_messages.h"
-#include "protocol/name_state_messages.h"
+#include "protocol/name_restore_messages.h"
 #include "protocol/run_messages.h"
 #include "protocol/step_messages.h"
 
@@ -28,6 +28,7 @@ Status ValidateRequest(const SyncRunRecordRequest& request);
 Status ValidateRequest(const ListRequest& request);
 Status ValidateRequest(const ListNameStatesRequest& request);
 Status ValidateRequest(const RestoreNameRequest& request);
+Status ValidateRequest(const RestoreNameBatchRequest& batch);
 Status ValidateRequest(const CountStepsRequest& request);
 Status ValidateRequest(const PinInputRequest& request);
 Status ValidateRequest(const ReportWorkerRequest& request);

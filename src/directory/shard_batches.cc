@@ -1,4 +1,4 @@
-// The part of a shard that looks up or retires many versions for one request.
+// The part of a shard that looks up, retires or restores many versions or names for one request.
 #include "directory/request_validation.h"
 #include "directory/shard.h"
 #include "directory/state/version_scan.h"
@@ -14,6 +14,16 @@ Status ValidateRequest(const LookupManyRequest& request) {
 
 Status ValidateRequest(const RetireMatchingRequest& request) {
   return ValidatePattern(request.pattern);
+}
+
+Status ValidateRequest(const RestoreNameBatchRequest& batch) {
+  if (batch.requests.size() > kMaxKeysPerBatch) {
+    return MakeError(ErrorCode::kInvalidArgument, "name count {} must be at most {}",
+                     batch.requests.size(), kMaxKeysPerBatch);
+  }
+  for (const RestoreNameRequest& request : batch.requests)
+    ROSTRUM_RETURN_IF_ERROR(ValidateRequest(request));
+  return {};
 }
 
 Task<Result<LookupManyRequest::Reply>> Shard::LookUpVersions(LookupManyRequest request) {
@@ -58,6 +68,13 @@ Result<RetireMatchingRequest::Reply> ShardState::Apply(const RetireMatchingReque
     reply.next_cursor.reset();
   }
   return reply;
+}
+
+Result<RestoreNameBatchRequest::Reply> ShardState::Apply(const RestoreNameBatchRequest& batch) {
+  RestoreNameBatchRequest::Reply statuses;
+  for (const RestoreNameRequest& request : batch.requests)
+    statuses.push_back(Apply(request).status());
+  return statuses;
 }
 
 }  // namespace rostrum

@@ -68,6 +68,9 @@ void ShardLeader::OnCommandApplied(const ShardCommand& command) {
     }
   } else if (const auto* restore = std::get_if<RestoreNameRequest>(&command)) {
     subscriptions_->OnVersionCommitted({.name = restore->name}, NodeId{});  // A new retired range.
+  } else if (const auto* batch = std::get_if<RestoreNameBatchRequest>(&command)) {
+    for (const RestoreNameRequest& request : batch->requests)
+      subscriptions_->OnVersionCommitted({.name = request.name}, NodeId{});
   } else if (const auto* park = std::get_if<ParkVersionRequest>(&command)) {
     subscriptions_->OnVersionParked(*park);
   } else if (const auto* retry = std::get_if<RetryParkedRequest>(&command)) {

@@ -442,10 +442,10 @@ Task<> RepairScheduler::HedgeSlowTransfer(Transfer transfer, RepairRace& race) {
     co_await race.CancelSlowerAttempt(spare_rate / kMinHedgeSpeedup);
     // If a target that was fast is slow too, the source is the likely cause.
     const Duration min_backoff = (fast_target ? 8 : 2) * GetHedgeInterval();
-    source.hedge_backoff =
-        std::ranges::count(race.targets(), slow_target) == 0
-            ? Duration::zero()
-            : std::clamp((fast_target ? 4 : 2) * source.hedge_backoff, min_backoff, 4 * context_.GetFailureTimeout());
+    source.hedge_backoff = std::ranges::count(race.targets(), slow_target) == 0
+                               ? Duration::zero()
+                               : std::clamp((fast_target ? 4 : 2) * source.hedge_backoff,
+                                            min_backoff, 4 * context_.GetFailureTimeout());
     source.backoff_end_time = loop.MakeDeadline(source.hedge_backoff);
   }
 }

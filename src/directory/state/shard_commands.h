@@ -15,7 +15,7 @@
 #include "protocol/batch_messages.h"
 #include "protocol/cluster_map.h"
 #include "protocol/lineage_messages.h"
-#include "protocol/name_state_messages.h"
+#include "protocol/name_restore_messages.h"
 #include "protocol/parking_messages.h"
 #include "protocol/run_restore_messages.h"
 #include "protocol/step_messages.h"
@@ -169,7 +169,8 @@ using ShardCommand = std::variant<
     FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest, RecordAssignmentCommand,
     DecideRunRecordCommand, ApplyRunRecordCommand, CheckRetentionCommand, ChecksumCommand,
     RefoundShardCommand, OpenShardCommand, RestoreRunsRequest, RetireLostCommand, AckBatchRequest,
-    RetireMatchingRequest, ParkVersionRequest, RetryParkedRequest, ReportReaderRequest>;
+    RetireMatchingRequest, ParkVersionRequest, RetryParkedRequest, ReportReaderRequest,
+    RestoreNameBatchRequest>;
 
 // An entry applies by the rules of the build that proposed it, so that a replica which replays it
 // after an upgrade reaches the same state as one whose snapshot includes it.

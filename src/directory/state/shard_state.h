@@ -76,6 +76,7 @@ class ShardState {
     return collective_groups_.Apply(request);
   }
   Result<EmptyReply> Apply(const RestoreNameRequest& request);
+  Result<RestoreNameBatchRequest::Reply> Apply(const RestoreNameBatchRequest& batch);
   Result<EmptyReply> Apply(const RetireRequest& request);
   Result<RetireMatchingRequest::Reply> Apply(const RetireMatchingRequest& request);
   Result<RetireAfterStepRequest::Reply> Apply(const RetireAfterStepRequest& request);

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "node/get/version_info.h"
+#include "node/session/name_restore_router.h"
 #include "protocol/directory_messages.h"
 #include "protocol/run_restore_messages.h"
 
@@ -16,21 +17,6 @@ constexpr Duration kMinPollTimeout = std::chrono::seconds(2);
 Status CheckShard(const ClusterMap& map, GroupId shard) {
   if (ToInteger(shard) < map.shards.size()) return {};
   return MakeError(ErrorCode::kInvalidArgument, "the space has no shard {}", ToInteger(shard));
-}
-
-// A full shard gains room as its leader reclaims the retired names that were just restored.
-template <typename Request>
-Task<Status> CallNameShard(SessionContext& context, Request& request, TimePoint deadline) {
-  constexpr Duration kMinRetryDelay = std::chrono::milliseconds(5);
-  constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(500);
-  EventLoop& loop = context.loop;
-  const TimePoint last_retry_time = loop.MakeDeadline(loop.GetTimeUntil(deadline) / 2);
-  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
-    const Result<EmptyReply> reply = co_await context.leaders.CallShard(request, deadline);
-    if (reply.code() != ErrorCode::kBackpressure || loop.HasPassed(last_retry_time))
-      co_return reply.status();
-    co_await Sleep(loop, delay);
-  }
 }
 
 }  // namespace
@@ -54,15 +40,9 @@ ArchiveHandlers::ArchiveHandlers(SessionContext& context)
 
 Task<Result<std::vector<Status>>> ArchiveHandlers::RestoreNames(
     session::RestoreNamesRequest request) {
-  const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
-  std::vector<Task<Status>> tasks;
-  tasks.reserve(request.requests.size());
-  for (session::NameRequest& name_request : request.requests) {
-    tasks.push_back(std::visit(
-        [&](auto& shard_request) { return CallNameShard(context_, shard_request, deadline); },
-        name_request));
-  }
-  co_return co_await RunAll(context_.loop, std::move(tasks));
+  auto routing = RouteNameRequests(context_, std::move(request.requests),
+                                   context_.loop.MakeDeadline(request.timeout));
+  co_return co_await routing;
 }
 
 Task<Result<std::optional<Bytes>>> ArchiveHandlers::PollArchiveTask(

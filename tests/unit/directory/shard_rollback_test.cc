@@ -528,6 +528,19 @@ TEST_F(RepeatedRestoreTest, KeepsALaterRetirementOutOfOrder) {
   ExpectRepeatedStepsToRetainTheFirst();
 }
 
+TEST_F(ShardRollbackTest, EachRequestOfARestoreBatchAppliesByItself) {
+  PutVersion("s/b");
+  const RestoreNameBatchRequest batch{
+      .requests = {{{}, "s/a", 0, 5}, {{}, "s/b", 0, 6}, {{}, "s/c", 0, 7}}};
+  const std::vector<Status> statuses = *Apply(batch);
+  ASSERT_EQ(statuses.size(), 3);
+  EXPECT_TRUE(statuses[0].ok() && statuses[2].ok());
+  EXPECT_EQ(statuses[1].code(), kAlreadyExists);
+  EXPECT_EQ(reader.GetLatestVersion("s/a"), 5);
+  EXPECT_EQ(reader.GetLatestVersion("s/b"), 1);
+  EXPECT_EQ(reader.GetLatestVersion("s/c"), 7);
+}
+
 TEST_F(ShardRollbackTest, ImportKeepsTheStepsThatTheSecondReleaseForgot) {
   rules = ShardRules::kRelease2;
   for (int64_t index = 1; index <= 600; ++index) PutStep(index * index);
