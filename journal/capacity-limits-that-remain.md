@@ -38,4 +38,32 @@ jobs. It was tried: each node wrote -500 at its start and got `EACCES`, because 
 so it was reverted. Whether it helps a privileged job is untested. Without the privilege, a node can only raise the scores of other processes, and a rank
 that has never connected cannot be told from any other process of its user.
 
-`tests/regressions/capacity/test_capacity_limits.py` has an expected failure for each of these, and for repair without capacity.
+`tests/regressions/capacity/test_capacity_limits.py` has a test for each of these. [The capacity rule](capacity-rule.md) has since removed two:
+repair without capacity, and the disk that cannot be freed.
+
+## A fixed pool instead of the dynamic thresholds
+
+The proposal: a put that replaces an equal or larger version is always admitted, lagging names and small streams share an eighth of the limit, and one stream takes at
+most half of what remains of it. It is not built. These figures are from counters in the units of `capacity_model_test.cc`: three nodes of 64,000, a limit of 40,000,
+objects of 1,000, and no moves.
+
+| Case | Dynamic thresholds | Fixed pool |
+| --- | --- | --- |
+| Largest first output behind one full stream | 5,000, less its own reserve | 2,500 |
+| Capacity for the late ranks of a `keep_steps` stream | 7,666 | 2,500 |
+| Outputs in their input's stream | Stall | Stall, because that stream is not small |
+| Names with `keep_last=1` whose next versions are put on one node, while new names refill the others | That node stops two versions above its limit | After three rounds the versions are 102% of one node, so no failure can be repaired |
+
+So it removes none of the README's stalls, makes two of them more frequent, and its first rule breaks the limit for repair. It also keeps the stored level, which
+is most of the code: without it, repair or a restart renews the pool.
+
+## The README's rows of lost data and wrong answers
+
+| Row | Verdict |
+| --- | --- |
+| Restarts in a full space | A fault, [fixed](joined-nodes-in-a-full-space.md). |
+| An interrupted flush, and the OOM killer | Limits, as above. A loss needs the end of more than *f* domains. |
+| A stream change or a name that `recover` lacks; disks rolled back in more than *f* domains; two unrelated recoveries | Limits. Each needs more than *f* failures, and their tests build histories in which no surviving file has the information. |
+| A delivered step that is rolled back | A limit: [the loss or retirement comes later](limits-of-bounded-shard-state.md), and the consumer gets a rollback event. |
+| A stale sequence that never committed | A limit of bounded memory. It is an explicit error, and the input stays unacknowledged. |
+| Three cases in data of 0.1 and 0.2 | Limits: those releases did not store the field. |

@@ -8,6 +8,7 @@ import subprocess
 import pytest
 
 import rostrum
+from backpressure import put_unless_full
 from payloads import MIB, check_payload, put_payload, put_until_backpressure
 from restarts import resume_space
 
@@ -20,7 +21,7 @@ def test_full_space_is_protected_again_after_a_failure(start_cluster):
     cluster.wait_for_status(lambda status: status["versions"]["under_protected"] == 0)
 
 
-@pytest.mark.xfail(reason="SIGKILL discards what is only in RAM", strict=False)
+@pytest.mark.xfail(reason="SIGKILL discards what is only in RAM", strict=True)
 def test_interrupted_flush_loses_nothing(create_cluster, fault_library):
     cluster = create_cluster(3)
     for node in cluster.nodes:
@@ -37,6 +38,7 @@ def test_interrupted_flush_loses_nothing(create_cluster, fault_library):
     check_payload(cluster.connect(timeout=3), info)
 
 
+# Not strict: the node inherits the oom_score_adj of the test process.
 @pytest.mark.xfail(reason="only a process that connects raises its score", strict=False)
 def test_oom_killer_prefers_a_small_rank_to_the_node(start_cluster):
     node = start_cluster(3).nodes[0]
@@ -45,7 +47,7 @@ def test_oom_killer_prefers_a_small_rank_to_the_node(start_cluster):
     assert rank_score > int(pathlib.Path(f"/proc/{node.pid}/oom_score").read_text())
 
 
-@pytest.mark.xfail(reason="the slow rank is unknown while the quota fills", strict=False)
+@pytest.mark.xfail(reason="the slow rank is unknown while the quota fills", strict=True)
 @pytest.mark.parametrize(
     ("has_run", "keep_steps", "slow_size"),
     [(False, None, MIB), (True, 6, MIB), (True, 1, 4 * MIB)],
@@ -58,11 +60,12 @@ def test_slow_ranks_catch_up_under_a_quota(start_cluster, has_run, keep_steps, s
     options = {"timeout": 2} | ({"run": client.begin_run("field", 3).id} if has_run else {})
     with contextlib.suppress(rostrum.BackpressureError):
         for step in itertools.count():
-            client.put("field/0", bytes(MIB), step=step, **options)
+            put_unless_full(client, "field/0", bytes(MIB), step=step, **options)
     for step, rank in itertools.product(range((keep_steps or 0) + 1), [1, 2]):
         client.put(f"field/{rank}", bytes(slow_size), step=step, **options)
 
 
+# Not strict: the placement of the repairs decides.
 @pytest.mark.xfail(reason="repair does not know the size of a first output", strict=False)
 def test_repair_leaves_capacity_for_a_first_output(start_cluster):
     cluster = start_cluster(4, ram="16MiB", disk="32MiB", failure_timeout="2s")

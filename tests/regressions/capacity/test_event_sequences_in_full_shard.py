@@ -39,8 +39,11 @@ def test_output_with_event_sequences_drains_full_shards(start_cluster):
             event.ack()
 
 
+# Not strict: the concurrent puts decide how full the shard of the outputs is.
 GROWING_OUTPUT = pytest.mark.xfail(
-    reason="the event sequences of output/0 exceed the budget", raises=rostrum.BackpressureError
+    reason="the event sequences of output/0 exceed the budget",
+    raises=rostrum.BackpressureError,
+    strict=False,
 )
 
 

@@ -39,6 +39,7 @@ def test_late_ranks_progress_beside_a_second_fast_rank(start_cluster):
     put_late_ranks(start_cluster, 8, fast_rank_groups=([0], [1]))
 
 
+# These two are not strict, because the placement of the replicas decides.
 @pytest.mark.xfail(reason="a rank near the average version count is not ahead", strict=False)
 def test_late_ranks_progress_beside_a_majority_of_fast_ranks(start_cluster):
     put_late_ranks(start_cluster, 18, fast_rank_groups=(range(12),), keep_steps=8)

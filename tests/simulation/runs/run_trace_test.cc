@@ -241,7 +241,7 @@ TEST_F(RunTraceTest, PutThatRacesTheFenceIsEitherRefusedOrResumedFrom) {
   EXPECT_THAT(outcomes, ElementsAre(ErrorCode::kOk, ErrorCode::kFenced));
 }
 
-// A known issue: a version of the step can become unreadable after the delivery.
+// A known limit: a version of the step can become unreadable after the delivery.
 TEST_F(RunTraceTest, DeliveredStepIsNotRolledBack) {
   ASSERT_TRUE(BeginRun().ok());
   RunSubscriber subscriber(*this, /*complete_steps=*/true);

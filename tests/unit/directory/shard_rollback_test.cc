@@ -139,7 +139,7 @@ TEST_F(ShardRollbackTest, CounterOfTheSecondReleaseCommitsAgainIfTheRollbackReti
   for (const int64_t number : {2, 3}) EXPECT_EQ(PutStep(100 * number, number), kOk);
 }
 
-// A known issue: the history cannot tell these integers from a counter that is ahead of its steps.
+// A known limit: the history cannot tell these integers from a counter that is ahead of its steps.
 TEST_F(ShardRollbackTest, StepsOfTheSecondReleaseCommitAgainAfterAFirstPutWithoutASequence) {
   rules = ShardRules::kRelease2;
   PutStep(0);
