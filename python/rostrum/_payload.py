@@ -151,6 +151,11 @@ def view_output(output: EncodedPayload) -> Any:
     return memoryview(output)
 
 
+@functools.lru_cache(maxsize=64)
+def _parse_structured_dtype(dtype_text: str) -> np.dtype[Any]:
+    return _build_dtype(json.loads(dtype_text))
+
+
 def decode_dtype(name: str, dtype_text: str) -> np.dtype[Any]:
     if (dtype := _NUMERIC_DTYPES.get(dtype_text)) is not None:
         return dtype
@@ -160,7 +165,10 @@ def decode_dtype(name: str, dtype_text: str) -> np.dtype[Any]:
             "processor; put it as float64"
         )
     try:
-        return _build_dtype(json.loads(dtype_text) if dtype_text[0] == "{" else dtype_text)
+        if dtype_text[0] != "{":
+            return _build_dtype(dtype_text)
+        # This changes no byte order, and copies the mutable field names at every level.
+        return _parse_structured_dtype(dtype_text).newbyteorder("|")
     except (LookupError, SyntaxError, TypeError, ValueError) as error:
         raise InvalidArgumentError(
             f"the stored dtype {dtype_text!r} is invalid: {error}"

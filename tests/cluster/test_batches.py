@@ -55,6 +55,16 @@ def test_each_result_equals_that_of_get(shared_cluster, stream):
     assert client.get_many([]) == []
 
 
+def test_results_do_not_share_their_field_names(shared_cluster, stream):
+    client = shared_cluster.connect()
+    records = np.zeros(3, [("id", ">i4"), ("points", [("x", "f8"), ("y", "f8")], (2,))])
+    client.put(stream, records)
+    renamed, other = client.get_many([stream, stream])
+    renamed.data.dtype["points"].base.names = ("u", "v")
+    renamed.data.dtype.names = ("a", "b")
+    assert other.data.dtype == client.get(stream).data.dtype == records.dtype
+
+
 def test_errors_take_the_position_of_their_key(shared_cluster, stream):
     client = shared_cluster.connect()
     for _ in range(2):
