@@ -44,3 +44,19 @@ the next call's keys while the caller processes this one's, as the workers of a 
 
 The reader's node caches what it fetches, including objects that are stored inline in their records, so a later epoch that fits in RAM
 sends no payload. It still looks every key up, because a cached copy must not outlive a retirement or a rollback.
+
+## Batches that no longer advance in step
+
+The node built the four replies of a call in one iteration of its loop, and wrote them together at its end. The following ran on an idle 32-core Zen 3, with one space for each variant and
+seven epochs of 30,000 keys in turns. Figures are thousand reads a second with 2,048 keys per call.
+
+| Cumulative change | First epoch (one run) | Later epochs: median (range) | With 256 keys |
+|---|---|---|---|
+| Before | 68 | 98 (92 to 109) | 67 |
+| The [changes to the hand-off](handoff-speed.md#regaining-the-speed-of-03), of which only the table of dtypes concerns reads | 72 | 104 (93 to 112) | 66 |
+| A reply of 16 KiB is written at once; a result is freed as Python takes it, and reuses its key's string | 82 | 110 (104 to 116) | 69 |
+| Batches of 256 (not kept, as above) | 79 | 114 (106 to 117) | 69 |
+| Batches of 128 (not kept) | 80 | 98 (92 to 107) | 71 |
+
+The second row is within the noise. At a load average of 300, the two halves of the third row took 60 to 66, and 66 to 69. The first epoch remains bound by the reader's node,
+whose one data thread needs 7 µs to fetch and cache a key.

@@ -72,3 +72,22 @@ On the idle Zen 3 of [the current table](../docs/performance.md#operations):
 - A put with disk durability takes 1.3 to 2.5 times the bare synced writes. It was not profiled there.
 - A 100-byte put takes 4 to 5 ms beside puts of 300 MB or 4 GB, instead of 1 ms. It does not queue behind them, or it would
   take 100 ms; the cause of the rest is not known.
+
+## The operations of 0.4
+
+Four nodes at a load average of 110 to 190, the best of three calls, so only factors of two mean anything. The objects are 3,000 dicts of a 13 x 17 array and a number, and a step of 343 blocks of 29³ doubles.
+
+| | Python | C | Fortran | CLI |
+| --- | --- | --- | --- | --- |
+| `get_many`, µs per key | 9.6 | 10.7 | 11.4 | |
+| `list_versions` (the CLI: `ls`), µs per version | 5.6 | 4.6 | 5.2 | 4.5; 14 with `--json` |
+| `get_step`, ms | 9.4 | 9.6 | 11.1 | |
+| Reading its 67 MB (the CLI: one array of that size), ms | 38 | 37 | 39 | 27 |
+
+No language has a gap of its own. In Python, `get_many` of 37 B, 23 kB, 70 kB, 151 kB, 900 kB and 7 MB took 5, 16, 27, 50, 141 and 737 µs per key, where a loop of `get` took 200 to 1,700.
+`retire_all` took 4 to 14 µs per small version, `ack_many` 7 to 9, and a `read_many` of single elements 21 to 40.
+
+- **The worst gap was structured dtypes**, at two to three times the CPU time of other small objects. Parsing one took 9 to 15 µs for each object, because its field names are mutable and so cannot be shared.
+  It is now parsed once and copied, in 0.4 to 0.8 µs.
+- **A wrong guess:** `put_async` took 130 µs at 23 kB and 450 µs at 70 kB, which looked like the cost of the reservation above 64 KiB. Alternating 60 and 70 kB gave 410 to 460 against 420 to 590.
+- Every second element along three axes takes 24 to 29 ms for an eighth of the bytes. The holders still verify every chunk.
