@@ -10,6 +10,9 @@ holds it for up to 10 ms after an earlier message. The reader saw an open stream
 It was no fault of the engine. With 3 nodes under load, a client that subscribed as soon as `get_stream` showed a reopening ended at once in 14 of 75 plain
 subscriptions and 3 of 75 step subscriptions. In the simulator, a put was also refused after `get_stream` had shown the stream open, and committed after it had shown it closed.
 
+With the engine's poll interval set to 0, and a load average above 100, 15 of 774 waiting ADIOS2 readers got no step before the fix, and none of 779 after it.
+With the usual 20 ms, 120 runs of the test did not show it.
+
 **Wrong guesses.** The new run's lack of a step plays no part. Slow links in the simulator did not reproduce it, because they also delay the controller's read barrier.
 
 **Fix.** The map's `closure_epoch` is also set by a reopening. `get_stream` returns once every shard has applied that epoch and the stream's last deletion.
