@@ -63,3 +63,4 @@ are each limited to one in 5 ms, and two commits. But a reader decides from the 
 
 What remains is CPU time in sequence. A `get_step` of 600 blocks took 17 ms of it on that host, and at least 7.2 ms of wall time: 5.8 ms in the client, 5.5 ms in its node and the rest in the
 shards and holders. About half is for the headers. No function has over 6% of the profile, so only fewer copies of each version's description would help.
+Reading the headers in four concurrent requests instead of two gained nothing: 9.8 to 11.8 ms, against 9.9 to 10.8 ms in four alternating runs at a load average of 100.
