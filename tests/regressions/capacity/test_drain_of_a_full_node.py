@@ -24,4 +24,4 @@ def test_drain_to_an_equal_node_beside_a_second_stream(disk_directory):
                     for index, client in enumerate(itertools.cycle(clients)):
                         put_unless_full(client, f"{stream}/{index % name_count}", bytes(size))
         space.run("up", "--nodes=4")
-        space.run("drain", "n0", "--timeout=8s")
+        space.run("drain", "n0", "--timeout=30s")

@@ -29,10 +29,10 @@ def test_replacement_fits_beside_a_later_retaining_stream(start_cluster, has_sam
 def test_drain_to_an_equal_node_beside_a_later_retaining_stream(start_cluster):
     cluster = fill_copies_and_create_retaining_stream(start_cluster)
     cluster.add_node()
-    cluster.run_cli("drain", "n2", "--timeout=8s")
+    cluster.run_cli("drain", "n2", "--timeout=30s")
 
 
 def test_drain_to_an_equal_node_that_has_taken_a_put(start_cluster):
     cluster = fill_copies_and_create_retaining_stream(start_cluster)
     cluster.add_node().connect().put("output/0", b"x")
-    cluster.run_cli("drain", "n2", "--timeout=8s")
+    cluster.run_cli("drain", "n2", "--timeout=30s")

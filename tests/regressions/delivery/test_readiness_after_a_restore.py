@@ -23,7 +23,7 @@ def test_node_that_fails_during_the_restore_does_not_count(start_cluster, disk_d
         command += ["--space", space.path, "--data-dir", space.data_directory]
         with spawn_process(command, stdout=subprocess.PIPE, text=True) as process:
             wait_until(lambda: space.run("status", check=False).returncode == 0)
-            pid = space.list_nodes()["n2"]["pid"]
+            pid = wait_until(lambda: space.list_nodes().get("n2"))["pid"]
             with rostrum.connect(space.path, node="n0") as restored:
                 restored.get("data/0", wait=True)
                 process.send_signal(signal.SIGSTOP)

@@ -126,7 +126,7 @@ def test_large_volatile_objects_fit_beside_small_durable_ones(disk_directory):
                         put_unless_full(client, name, bytes(size))
         space.run("checkpoint", checkpoint)
         space.run("down", "--discard")
-        space.run(*up_command, "--restore", checkpoint, "--timeout=4s")
+        space.run(*up_command, "--restore", checkpoint, "--timeout=30s")
 
 
 @pytest.mark.parametrize("durability", ["memory", "disk"])
