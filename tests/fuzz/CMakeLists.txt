@@ -25,9 +25,10 @@ file(CONFIGURE OUTPUT message_types.h
 
 # Only the parsers are compiled, which takes a small fraction of the time of their modules.
 set(parser_sources base/errors.cc base/notifier.cc base/task.cc client/memory/object_encoding.cc
-    net/bulk_frame.cc net/frame_parser.cc net/handshake.cc protocol/codec.cc protocol/names.cc
-    protocol/records.cc raft/log_file.cc raft/record_file.cc raft/types.cc store/aligned_memory.cc
-    store/spill_format.cc client/memory/block_geometry.cc client/memory/portable_dtype.cc)
+    net/bulk_frame.cc net/frame.cc net/frame_parser.cc net/handshake.cc protocol/codec.cc
+    protocol/names.cc protocol/records.cc raft/log_file.cc raft/record_file.cc raft/types.cc
+    store/aligned_memory.cc store/spill_format.cc client/memory/block_geometry.cc
+    client/memory/portable_dtype.cc)
 list(TRANSFORM parser_sources PREPEND ${PROJECT_SOURCE_DIR}/src/)
 add_library(rostrum_parsers STATIC EXCLUDE_FROM_ALL ${parser_sources} fuzz_target.cc
             ../support/simulated_disk.cc ../support/simulated_loop.cc)
