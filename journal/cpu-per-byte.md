@@ -164,3 +164,20 @@ and the data thread now sends the requests for chunks. The calls that move the p
 
 Beside SST, the paced case took 0.61 and 0.56 CPU-s/GB against 0.56 and 0.66, and both systems' hand-offs were starved of cores. So neither half of that target is shown. At a load average of about 100, 1 MB took
 2.9 ms against 0.85, and 4 KiB 1.9 ms against 0.31. Removing the extra messages cannot close those gaps; [only a record that is logged during the transfer could](small-object-latency.md#what-remains).
+
+## On a link that limits the transfer
+
+100 MB through a loopback interface of 2 Gbit/s with an MTU of 60,000, in turns, at a load average of 140. Every variant takes 412 ms. Cells are CPU ms / wakeups for each hand-off, idle traffic included.
+
+| Threads | 0.3 | 0.4 | 0.4 with two connections |
+| --- | --- | --- | --- |
+| Sender's transfer threads | 18 / 147 | 26 / 242 | 18 / 111 |
+| Receiver's transfer threads | 50 / 434 | 60 / 628 | 45 / 433 |
+| Receiver's data thread | 4 / 57 | 17 / 207 | 13 / 150 |
+| Control threads of both | 8 / 123 | 13 / 196 | 13 / 185 |
+| All processes, CPU ms | 129 | 173 | 147 |
+
+**Here 0.4 still costs a third more than 0.3.** A wakeup costs 70 to 120 µs with cold caches, so their number decides. A batch lasts 50 ms, which at 31 MB/s for each of eight connections is one chunk,
+and each batch wakes the receiver's data thread and the sender. Release 0.3 requested 4 MiB at a time from the receiving thread. Longer batches would leave more bytes on a path that becomes slow, and were not tried.
+
+Sending the request from the data thread while the receiver sleeps (`PostOrRun`) saved 70 wakeups of the receiver, and no CPU time (169 against 168 ms). It was not kept.

@@ -93,3 +93,36 @@ All eight pairs shared two Ray nodes, as they share two Rostrum nodes. That gave
 1,400 ms and, on 16 cores of a Zen 5, 1.45 GB/s: the rate of one pair. Eight times the bytes in
 flight and RPC threads, with immediate frees, gave 1.04 GB/s. With two nodes for each pair it reaches
 5.3 GB/s there, and a p99 of 524 ms on the Zen 3, so the suite now does that.
+
+## Regaining the speed of 0.3
+
+The data path of 0.4 [was slower on loopback](levelling-on-one-machine.md). One three-node space for each variant ran at once on the idle Zen 3, and they took turns with a few hand-offs each, from Python.
+Two spaces of one build differ by up to 4%, partly because their leaders differ. A trace of every system call showed four causes:
+
+- The data thread sent each request on a socket whose lock the receiving thread held. One such send took up to 2 ms on a busy host, and the other connections waited behind it.
+- Before it replied with the claim, the receiver's data thread sent two frames on each connection, and each woke a thread of the source.
+- The producer mapped all 150 huge pages before it copied the first, because its [resident set](client-resident-set.md) no longer keeps them.
+- Linux wakes a connection's receiver on its sender's core, also on an idle virtual machine. So eight connections are eight cores for both ends, and they finish 7 ms after the producer.
+
+Medians in ms, and in parentheses the CPU time of all five processes:
+
+| Cumulative change | 1 MB | 30 MB | 300 MB |
+| --- | --- | --- | --- |
+| Release 0.3 | 2.74 (5.2) | 5.94 (27.3) | 27.5 (216) |
+| Before | 2.75 (5.6) | 6.29 (29.9) | 28.5 (220) |
+| The receiver sends a busy connection's requests; an idle one's leave before it wakes; reads end after the reply; `TCP_INFO` at most every 2 ms | 2.69 (5.6) | 5.96 (29.6) | 27.8 (231) |
+| The copying threads map the pages; a table of dtypes; the first two rows of the next table | 2.59 (5.3) | 6.08, 6.23 (30.0) | 27.1, 28.0 (214, 225) |
+
+| Tried with that build, and not kept | Result |
+| --- | --- |
+| No first progress notice to a coordinator that has lately had one | One message fewer, which did not show by itself. It moved a seeded repair test 0.4% past its bound. |
+| The reservation's reply leaves before the connections start | The reservation of 300 MB took 0.79 ms against 0.86. The woken thread waits for the same core. |
+| The first request to the target waits for the claim, which saves two messages | 1 MB: 2.62 (5.3) |
+| The node's code and heap in huge pages | 4 KiB: 1.21 against 1.23 and 1.27; 1 MB: 2.60. The code would no longer be shared. |
+| 4, 12 and 16 connections at every rate | 300 MB: 36.8 (204), 26.1 (241), 26.1 (257). 30 MB, with 4 and 16: 7.02 (27.4), 5.63 (33.1). |
+| Eight client threads | 300 MB: 26.3 (233) |
+| Requests of 2 MiB; notices for each MiB; `recv` straight into the arena | 300 MB: 28.8, 28.2, 29.5 |
+| 30 MB in chunks of 512 KiB and 1 MiB | 5.89 (28.5), 5.75 (27.4). Trials and hedges on slow paths cost whole chunks. |
+
+The last row showed that the cost for each chunk had grown. So a source now keeps one grant of its uplink for a foreground read, instead of taking the scheduler's lock four times for each chunk,
+and both ends return to their event loop once for each MiB. And a path that has reached 4 GB/s gets twelve connections, which changes nothing below that rate.
