@@ -54,7 +54,7 @@ a quarter of those were read there. From the fourth burst on, no member's node r
 | After a stall, every forecast is wrong by a different amount: a member that has completed one version takes the 60 s for its service time. Whole backlogs moved between members that all had 36 versions waiting, and left the stored ones behind. | A large backlog moves only to a member that has nothing waiting. That needs no estimate, and by then the source has read its stored versions, which are the oldest. |
 | The assigner expected a moved backlog until its predicted finish, which was minutes away. A member that had lost it again took no other. | The expectation ends once the member's reports must show the versions. |
 | Stalled members are overdue and have the least weight, so one that happens to have no work got every name, although it did not poll either. That fits the fourth burst, whose reservations took 0.5 s and were hedged. | A member that has stopped polling is overdue too. The weights are equal while most members are overdue, and puts that leave a member that is behind fill another only to twice the mean. |
-| A full node that refused one standby moved a quarter of its replicas away, unread deliveries included, although the put had succeeded on the next node. | It moves replicas only when it refuses the same name again within a second, as it does if the put finds no node. The object id cannot tell that: each attempt has another. |
+| A full node that refused one standby moved a quarter of its replicas away, unread deliveries included, although the put had succeeded on the next node. | It moves replicas only when it refuses one name three times, at most a second apart, as it does if the put finds no node. The object id cannot tell that: each attempt has another. Two refusals were too few (1.97 to 2.05 bytes per byte below), since a slow upload restarts once. |
 
 `StallTest` has 300 MB objects and 200 MB/s links, in simulated time. These figures are for 20 members, whose links need 27 s for the versions that they did not store. The first three changes were measured together.
 

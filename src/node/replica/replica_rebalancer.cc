@@ -24,10 +24,13 @@ ReplicaRebalancer::ReplicaRebalancer(EventLoop& loop, ClusterView& view, Store& 
 void ReplicaRebalancer::HandleRefusedPut(std::string_view name) {
   constexpr size_t kMaxRefusedNameCount = 1024;
   constexpr Duration kMaxRetryDelay = std::chrono::seconds(1);  // A put retries within 300 ms.
-  if (refusal_times_.size() >= kMaxRefusedNameCount) refusal_times_.clear();
-  const auto [entry, is_new] = refusal_times_.try_emplace(HashText(name));
-  const TimePoint previous_time = std::exchange(entry->second, loop_.GetTime());
-  if (!is_new && !loop_.HasPassed(previous_time + kMaxRetryDelay)) StartPass();
+  // A second attempt may only be the restart of a slow upload.
+  constexpr uint32_t kMinRefusalCount = 3;
+  if (refusals_.size() >= kMaxRefusedNameCount) refusals_.clear();
+  auto& [count, last_time] = refusals_[HashText(name)];
+  if (loop_.HasPassed(last_time + kMaxRetryDelay)) count = 0;
+  last_time = loop_.GetTime();
+  if (++count >= kMinRefusalCount) StartPass();
 }
 
 void ReplicaRebalancer::StartPass() {

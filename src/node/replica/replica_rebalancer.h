@@ -30,12 +30,18 @@ class ReplicaRebalancer {
                     ReplicaOverflow& overflow, RebalancingTunables tunables = {});
 
   // Call it after the store has refused a put's copy. Most such puts succeed on another node, for
-  // one transfer less than a move. So this acts only once the put has returned to this node.
+  // one transfer less than a move. So this acts only once the put keeps returning here.
   void HandleRefusedPut(std::string_view name);
   // Starts to move replicas if this node is full.
   void StartPass();
 
  private:
+  // Those of one name that have followed one another closely.
+  struct Refusals {
+    uint32_t count = 0;
+    TimePoint last_time;
+  };
+
   Task<> FollowMap();
   Task<> RunPass();
   Task<Status> MoveReplicas();  // Always succeeds.
@@ -48,7 +54,7 @@ class ReplicaRebalancer {
   ReplicaClaims& claims_;
   ReplicaOverflow& overflow_;
   const RebalancingTunables tunables_;
-  boost::container::flat_map<uint64_t, TimePoint> refusal_times_;  // By the hash of the name.
+  boost::container::flat_map<uint64_t, Refusals> refusals_;  // By the hash of the name.
   std::vector<ObjectId> candidates_;
   size_t failure_count_ = 0;
   TimePoint retry_time_;

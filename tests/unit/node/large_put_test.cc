@@ -180,9 +180,9 @@ TEST_F(LaggingConsumerTest, FullNodeMovesVersionsOnlyForAPutThatReturns) {
     const TransferCounters counters = consumer.transfer->GetCounters();
     return counters.sent_bytes - counters.relayed_bytes;
   };
-  EXPECT_EQ(count_moved_bytes(1), 0);
-  EXPECT_EQ(count_moved_bytes(1), 0);
-  EXPECT_GT(count_moved_bytes(2), 0);
+  EXPECT_EQ(count_moved_bytes(2), 0);
+  EXPECT_EQ(count_moved_bytes(2), 0);
+  EXPECT_GT(count_moved_bytes(3), 0);
 }
 
 TEST_F(LargePutTest, TimingsDivideThePutIntoItsPhases) {
