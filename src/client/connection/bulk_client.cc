@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxIdleConnectionCount = 16;
 // A node that answers pings is probably slow, but one connection can also fail by itself.
 constexpr int kAnsweringNodeStallFactor = 10;
+// In suspicion timeouts, of which each further trial of a stalled node costs one.
+constexpr int kStallExpiryFactor = 25;
 // How long a transfer may continue after its call's deadline, so that a small object can be read
 // with a timeout of 0.
 constexpr Duration kTransferMargin = kReplyMargin / 2;
@@ -79,10 +81,17 @@ Status BulkClient::Download(const RemoteTransfer& transfer, std::vector<ChunkRan
   const uint32_t stream_count = std::min<size_t>(
       ranges.size(), WorkerPool::ChooseThreadCount(
                          transfer.object.GetChunkOffset(transfer.object.GetChunkCount())));
-  return workers_.ForEachIndex(
+  const TimePoint start_time = Clock::now();
+  Status status = workers_.ForEachIndex(
       ranges.size(), stream_count, call, [&](uint32_t index, CallContext& stream_call) {
         return DownloadRange(transfer, ranges[index], destination, checksums, stream_call, call);
       });
+  if (status.code() != ErrorCode::kUnavailable) return status;
+  // A node that only lacks the object answers at once.
+  const Duration timeout = connections_.GetSpaceAccess().suspicion_timeout;
+  if (const TimePoint now = Clock::now(); now - start_time >= timeout)
+    stalled_nodes_.RecordStall(transfer.node.GetId(), now + kStallExpiryFactor * timeout);
+  return status;
 }
 
 // One request covers the range, so the node keeps its copy even if the version retires meanwhile.

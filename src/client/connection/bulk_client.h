@@ -8,6 +8,7 @@
 
 #include "client/connection/bulk_connection.h"
 #include "client/connection/connection_manager.h"
+#include "client/connection/stalled_nodes.h"
 #include "client/memory/object_memory.h"
 #include "client/worker_pool.h"
 #include "protocol/segment_messages.h"
@@ -57,6 +58,11 @@ class BulkClient {
                        const ObjectMemory& destination, std::span<uint64_t> checksums,
                        CallContext& call, const CallContext& parent_call);
 
+  // Returns `holders` with those last from which a recent Download has stalled.
+  std::vector<NodeContact> OrderHolders(std::vector<NodeContact> holders) {
+    return stalled_nodes_.OrderNodes(std::move(holders), Clock::now());
+  }
+
   // True if the idle connections to `node` suffice for a transfer of `size` bytes.
   bool IsConnected(const NodeContact& node, uint64_t size);
   void CloseIdleConnections();
@@ -75,6 +81,7 @@ class BulkClient {
 
   ConnectionManager& connections_;
   WorkerPool& workers_;
+  StalledNodes stalled_nodes_;
   std::mutex mutex_;
   std::deque<IdleConnection> idle_connections_;  // Most recently used first.
 };

@@ -154,7 +154,8 @@ Status ObjectSource::DownloadFromHolders(std::vector<ChunkRange>& ranges,
                                          const ObjectMemory& destination,
                                          std::span<uint64_t> checksums, uint32_t stall_factor) {
   Status status(ErrorCode::kUnavailable, "the reply names no node");
-  for (const NodeContact& node : std::get<session::RemoteLocation>(reply_.message.location).nodes) {
+  const auto& location = std::get<session::RemoteLocation>(reply_.message.location);
+  for (const NodeContact& node : session_.bulk_client.OrderHolders(location.nodes)) {
     const std::vector<ChunkRange> previous_ranges = ranges;
     status = session_.bulk_client.Download(
         {reply_.message.object, node, *reply_.connection, stall_factor}, ranges, destination,
