@@ -58,7 +58,7 @@ ArchiveWriter::~ArchiveWriter() {
   if (file_.IsOpen()) unlink(temporary_path_.c_str());
 }
 
-Result<uint64_t> ArchiveWriter::AppendObject(const Object& object) {
+Result<uint64_t> ArchiveWriter::AppendObject(const Object& object, BackgroundWriter* background) {
   const VersionInfo& info = object.info;
   const Result<client::EncodedPayload> encoded = client::EncodePayload(object.GetPayload());
   ROSTRUM_RETURN_IF_ERROR(encoded);
@@ -68,7 +68,9 @@ Result<uint64_t> ArchiveWriter::AppendObject(const Object& object) {
   for (uint64_t offset = 0; offset < info.size; offset += block.size()) {
     block.resize(std::min(kWriteBytes, info.size - offset));
     checksums.push_back(encoded->memory.ReadWithChecksum(offset, block));
-    ROSTRUM_RETURN_IF_ERROR(WriteAt(file_, start + offset, block));
+    ROSTRUM_RETURN_IF_ERROR(background != nullptr
+                                ? background->WriteData(file_, start + offset, block)
+                                : WriteAt(file_, start + offset, block));
   }
   // The import would detect this too, but only after the source has gone.
   if (CombineChecksums(checksums, kWriteBytes, info.size) != info.checksum) {

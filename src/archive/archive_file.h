@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/background_writer.h"
 #include "base/file_descriptor.h"
 #include "protocol/name_state_messages.h"
 #include "protocol/records.h"
@@ -54,7 +55,7 @@ class ArchiveWriter {
   ~ArchiveWriter();
 
   // Returns the offset of the object's stored bytes. Thread-safe.
-  Result<uint64_t> AppendObject(const Object& object);
+  Result<uint64_t> AppendObject(const Object& object, BackgroundWriter* background = nullptr);
   // Makes the archive durable, and replaces any previous file at its path.
   Status Finish(const ArchiveManifest& manifest);
 

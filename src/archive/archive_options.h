@@ -26,6 +26,7 @@ struct ArchiveOptions {
   std::filesystem::path path;
   uint32_t thread_count = 8;  // The number of large objects in memory at a time.
   bool skip_lost = false;     // If true, lost versions and shards are omitted.
+  bool yields_link = false;   // Packs are written between the puts and gets of the client's node.
   // Of the retired replicas that a copy may keep in the space. By default, a quarter of the free
   // capacity.
   std::optional<uint64_t> max_pinned_bytes;

@@ -10,6 +10,9 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/parallel.h"
+#include "client/client_impl.h"
+#include "client/name_states.h"
+#include "protocol/archive_worker_messages.h"
 
 namespace rostrum {
 namespace {
@@ -17,7 +20,12 @@ namespace {
 Result<ArchiveTaskResult> RunTask(Client& client, const SaveTask& task,
                                   const ArchiveOptions& options) {
   const CheckpointDirectory directory(options.path);
-  PackWriter packs(directory);
+  BackgroundWriter background([&] {
+    const Result<bool> is_busy = client::NameStateAccess::GetImpl(client).Call(
+        session::IsLinkBusyRequest(), CallOptions{std::chrono::seconds(1)});
+    return is_busy.ok() && *is_busy;
+  });
+  PackWriter packs(directory, options.yields_link ? &background : nullptr);
   ArchiveTaskResult result;
   result.locations.resize(task.versions.size());
   result.status =
@@ -92,9 +100,11 @@ Result<ArchiveTaskResult> RunArchiveTask(Client& client, const ArchiveTask& task
 }
 
 Result<ArchiveTaskResult> RunArchiveWorker(const ConnectOptions& connect,
-                                           const ArchiveWorkerInput& input) {
-  const ArchiveOptions options{
-      .path = input.directory, .thread_count = input.thread_count, .call = {input.request_timeout}};
+                                           const ArchiveWorkerInput& input, bool yields_link) {
+  const ArchiveOptions options{.path = input.directory,
+                               .thread_count = input.thread_count,
+                               .yields_link = yields_link,
+                               .call = {input.request_timeout}};
   // Unlike stat(2), open(2) makes an NFS client ask the server.
   const Result<FileDescriptor> marker = OpenFile(options.path / input.marker_name, O_RDONLY);
   if (!marker.ok()) return Status(ErrorCode::kNotFound, marker.status().message());

@@ -66,6 +66,6 @@ Result<ArchiveTaskResult> RunArchiveTask(Client& client, const ArchiveTask& task
 
 // Fails with kNotFound, before it does anything, if it cannot open the marker.
 Result<ArchiveTaskResult> RunArchiveWorker(const ConnectOptions& connect,
-                                           const ArchiveWorkerInput& input);
+                                           const ArchiveWorkerInput& input, bool yields_link);
 
 }  // namespace rostrum

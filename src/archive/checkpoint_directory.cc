@@ -235,7 +235,7 @@ Status PackWriter::AppendObject(const Object& object, ArchivedVersion& version) 
   if (pack->byte_count >= kPackBytes) open_packs_.erase(slot);
   lock.unlock();
 
-  const Result<uint64_t> offset = pack->writer->AppendObject(object);
+  const Result<uint64_t> offset = pack->writer->AppendObject(object, background_);
   ROSTRUM_RETURN_IF_ERROR(offset);
   version.pack = pack->id;
   version.offset = *offset;

@@ -82,7 +82,9 @@ class CheckpointDirectory {
 // Appends objects to new packs. Thread-safe.
 class PackWriter {
  public:
-  explicit PackWriter(const CheckpointDirectory& directory) : directory_(directory) {}
+  // `background` may be null.
+  PackWriter(const CheckpointDirectory& directory, BackgroundWriter* background)
+      : directory_(directory), background_(background) {}
 
   // Sets the location in `version`.
   Status AppendObject(const Object& object, ArchivedVersion& version);
@@ -98,6 +100,7 @@ class PackWriter {
   };
 
   const CheckpointDirectory& directory_;
+  BackgroundWriter* background_;
   std::mutex mutex_;
   // By a hash of the stream, because the objects of one stream tend to retire together.
   std::map<size_t, std::shared_ptr<Pack>> open_packs_;

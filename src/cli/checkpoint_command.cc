@@ -20,6 +20,7 @@
 #include "launch/stop_space.h"
 #include "protocol/archive_worker_messages.h"
 #include "protocol/codec.h"
+#include "store/filesystem_check.h"
 
 namespace rostrum {
 namespace {
@@ -100,7 +101,8 @@ Status RunWorkerCommand(const ConnectOptions& connect) {
   ROSTRUM_RETURN_IF_ERROR(encoded);
   const Result<ArchiveWorkerInput> input = Decode<ArchiveWorkerInput>(*encoded);
   ROSTRUM_RETURN_IF_ERROR(input);
-  const Bytes output = Encode(RunArchiveWorker(connect, *input));
+  const Bytes output = Encode(
+      RunArchiveWorker(connect, *input, /*yields_link=*/IsOnNetworkFilesystem(input->directory)));
   if (std::fwrite(output.data(), 1, output.size(), stdout) == output.size()) return {};
   return MakeSystemError("write standard output");
 }

@@ -32,7 +32,20 @@ struct EndArchiveTaskNotice {
   uint64_t task_id = 0;
 };
 
+// Returns whether a put or get is moving chunks to or from the node.
+struct IsLinkBusyRequest {
+  static constexpr MessageType kType{Plane::kData, "IsLinkBusy"};
+  using Reply = bool;
+};
+
 namespace session {
+
+struct IsLinkBusyRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.IsLinkBusy"};
+  using Reply = bool;
+
+  Duration timeout{};
+};
 
 struct PollArchiveTaskRequest {
   static constexpr MessageType kType{Plane::kSession, "session.PollArchiveTask"};

@@ -53,6 +53,12 @@ Result<bool> IsInRam(const std::filesystem::path& directory) {
   return *type == TMPFS_MAGIC || *type == RAMFS_MAGIC;
 }
 
+bool IsOnNetworkFilesystem(const std::filesystem::path& directory) {
+  const Result<uint32_t> type = ReadFilesystemType(directory);
+  return type.ok() && *type != TMPFS_MAGIC && *type != RAMFS_MAGIC &&
+         !CheckFilesystemType(directory, *type).ok();
+}
+
 Status CheckIsOnLocalDisk(const std::filesystem::path& directory) {
   const Result<uint32_t> type = ReadFilesystemType(directory);
   ROSTRUM_RETURN_IF_ERROR(type);

@@ -73,6 +73,7 @@ class BulkTransfer {
 
   // True if this node has sent or received foreground chunks in the last few seconds.
   virtual bool HasRecentForeground() const = 0;
+  virtual bool HasActiveForeground() const = 0;  // Likewise at this moment.
   virtual TransferCounters GetCounters() const = 0;
   virtual std::vector<SlowPath> ListSlowPaths() const = 0;
 };

@@ -67,6 +67,11 @@ bool ChunkFetcher::HasRecentForeground() const {
   return resources_.uplink->HasRecentForeground() || resources_.downlink->HasRecentForeground();
 }
 
+bool ChunkFetcher::HasActiveForeground() const {
+  return resources_.uplink->GetLoad().foreground_count > 0 ||
+         resources_.downlink->GetLoad().foreground_count > 0;
+}
+
 TransferCounters ChunkFetcher::GetCounters() const {
   return {.sent_bytes = resources_.sent_bytes,
           .received_bytes = resources_.received_bytes,

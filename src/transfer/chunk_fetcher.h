@@ -55,6 +55,7 @@ class ChunkFetcher : public BulkTransfer, private ChunkTransport {
   }
   void SetRelayLister(RelayLister list_relays) final;
   bool HasRecentForeground() const final;
+  bool HasActiveForeground() const final;
   TransferCounters GetCounters() const final;
   std::vector<SlowPath> ListSlowPaths() const final;
 

@@ -12,6 +12,7 @@
 #include "node/replica/replica_overflow.h"
 #include "node/replica/replica_receiver.h"
 #include "node/replica/replica_scrubber.h"
+#include "protocol/archive_worker_messages.h"
 #include "protocol/read_ahead_messages.h"
 #include "protocol/repair_messages.h"
 #include "store/disk_monitor.h"
@@ -52,6 +53,9 @@ class ReplicaService final : public ReplicaHolder {
     handlers_.Register(this, &ReplicaService::HandleProbeCopies);
     handlers_.Register<GetSentBytesRequest>([&transfer](const GetSentBytesRequest& /*request*/) {
       return Result<uint64_t>(transfer.GetCounters().sent_bytes);
+    });
+    handlers_.Register<IsLinkBusyRequest>([&transfer](const IsLinkBusyRequest& /*request*/) {
+      return Result<bool>(transfer.HasActiveForeground());
     });
     handlers_.Register<VerifyCopyNotice>(
         [this](const VerifyCopyNotice& notice) { verifier_.VerifyCopy(notice.object); });

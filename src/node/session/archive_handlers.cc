@@ -31,6 +31,7 @@ ArchiveHandlers::ArchiveHandlers(SessionContext& context)
   handlers_.Register(this, &ArchiveHandlers::RenewCut);
   handlers_.Register(this, &ArchiveHandlers::RestoreNames);
   handlers_.Register(this, &ArchiveHandlers::PollArchiveTask);
+  handlers_.Register(this, &ArchiveHandlers::IsLinkBusy);
   handlers_.Register<session::EndArchiveTaskRequest>(
       [this](const session::EndArchiveTaskRequest& request) {
         context_.rpc.Send(request.node, request.notice);
@@ -52,6 +53,12 @@ Task<Result<std::optional<Bytes>>> ArchiveHandlers::PollArchiveTask(
                std::max<Duration>(context_.view.settings().failure_timeout, kMinPollTimeout));
   co_return co_await context_.rpc.Call(request.node, request.node_request,
                                        context_.loop.MakeDeadline(timeout));
+}
+
+Task<Result<bool>> ArchiveHandlers::IsLinkBusy(session::IsLinkBusyRequest request) {
+  const IsLinkBusyRequest node_request;
+  co_return co_await context_.rpc.Call(context_.view.local_node(), node_request,
+                                       context_.loop.MakeDeadline(request.timeout));
 }
 
 Task<Result<session::SpaceCut>> ArchiveHandlers::TakeCut(session::TakeCutRequest request) {

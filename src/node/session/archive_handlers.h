@@ -22,6 +22,7 @@ class ArchiveHandlers {
   Task<Result<VersionPage<VersionInfo>>> ListVersions(session::ListVersionsRequest request);
   Task<Result<std::vector<Status>>> RestoreNames(session::RestoreNamesRequest request);
   Task<Result<std::optional<Bytes>>> PollArchiveTask(session::PollArchiveTaskRequest request);
+  Task<Result<bool>> IsLinkBusy(session::IsLinkBusyRequest request);
   template <typename Request, typename Reply = typename decltype(Request::shard_request)::Reply>
   Task<Result<Reply>> RelayToShard(Request request);
 
