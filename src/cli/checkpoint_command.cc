@@ -75,6 +75,8 @@ Status WriteAndReport(Client& client, const SpaceDirectory& space,
 }
 
 Status RunCheckpoints(const CheckpointArguments& arguments) {
+  if (arguments.options.path.empty())
+    return {ErrorCode::kInvalidArgument, "DIRECTORY is an empty string"};
   Result<Client> client = Client::Connect(arguments.connection.connect, arguments.connection.call);
   ROSTRUM_RETURN_IF_ERROR(client);
   const Result<SpaceDirectory> space = OpenSpace(arguments.connection.connect.space);

@@ -344,3 +344,9 @@ def test_recovered_space_keeps_a_checkpoint_with_versions_that_it_lost(
     cluster.run_cli("checkpoint", older_directory)
     survivor.connect().delete_stream("unknown")
     cluster.run_cli("checkpoint", directory)
+
+
+def test_empty_directory_argument_is_refused(shared_cluster):
+    result = shared_cluster.run_cli("checkpoint", "", "--every=1s", check=False)
+    assert result.returncode != 0
+    assert "DIRECTORY is an empty string" in result.stderr
