@@ -111,7 +111,9 @@ def main() -> None:
     arguments = parser.parse_args()
     ram_bytes = 3 * arguments.objects * arguments.size + 4 * arguments.hand_off_size
     with enter_empty_network(), tempfile.TemporaryDirectory(dir=TEST_DIRECTORY) as directory:
-        cluster = Cluster(Path(directory), arguments.nodes, ram=str(ram_bytes), disk=str(3 * ram_bytes))
+        cluster = Cluster(
+            Path(directory), arguments.nodes, ram=str(ram_bytes), disk=str(3 * ram_bytes)
+        )
         with (
             open_shaped_network(cluster, arguments.link_rate) as network,
             serve_writes(cluster),

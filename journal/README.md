@@ -51,6 +51,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [A loss verdict outlived the return of its holders](expiring-loss-verdicts.md)
 - [Replicas that are known to work](verified-replicas.md)
 - [The long tail of a rack's repair](repair-tail.md)
+- [Repairing small objects in batches](small-object-repair.md)
 
 ## Subscriptions (`directory/subscription`)
 

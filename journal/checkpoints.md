@@ -73,7 +73,25 @@ replication message and log entry, and a second entry for its history. The data 
 
 **Failure.** With a thousand names in flight, an import of retired names filled a small shard faster than its leader reclaimed them. Those requests now wait for room, as puts do.
 
+## Yielding the link
+
+`benchmarks/checkpoint_links.py` sends each write to a pack over the node's rate-limited link first, as a network filesystem without a write cache would. Up to 16 threads of a node write at once,
+and the link scheduler sees none of that. Workers keep the node's CPU priority, because a lower one would starve them beside ranks that spin, while their pins grow.
+
+`BackgroundWriter` asks the node before each MiB whether a put or get is moving chunks, waits while one is, and flushes the MiB after writing it. A batch waits at most 1 s longer than it writes,
+because an overdue batch is repeated elsewhere, and a slow checkpoint can fail at `--max-pinned`. It is used only on network filesystems.
+
+| 4 nodes, at load averages from 110 to 190 | Hand-offs before | With it | Share of the links without hand-offs: before | With it |
+| --- | --- | --- | --- | --- |
+| 100 MB/s, hand-offs of 100 MB, objects of 10 MB | 1.52, 1.03 | 1.11, 1.08 | 73 to 79% | 67 to 73% |
+| 50 MB/s, hand-offs and objects of 50 MB | 1.30 to 1.58 | 1.07 to 1.23 | 75 to 83% | 62 to 73% |
+| 25 MB/s, hand-offs of 50 MB that use 80% of the time, objects of 5 MB | 3.96, 1.42 | 2.56, 1.45, 1.23, 1.18 | 84 to 91% | 82 to 89% |
+| 5 and 2 MB/s, hand-offs and objects of 2 MB | 7.1 to 8.9 | 4.7 to 6.7 | 89 to 93% | 88 to 91% |
+
+The second row used a new connection for each write, which penalizes small writes. The first also waits for the one disk behind the emulation.
+A hand-off still waits for the up to 16 MiB that are in flight, which is 5% of 300 MB but explains the last row. Slices that shrink on a slow link were rejected on paper: they cannot tell it from a filesystem
+with slow flushes, whose rate they would ruin.
+
 ## Not built
 
-Workers do not yield to the campaign. They run at the node's priority, because a lower one would starve them beside ranks that spin, while their pins grow. The link scheduler does not see the traffic of a network filesystem.
-The rate on separate hosts, and the hand-offs beside a checkpoint, have not been measured.
+Nothing has been measured on separate hosts, or on a real network filesystem.

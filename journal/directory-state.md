@@ -73,6 +73,22 @@ expired, it had 272. With 6,000 names it went from 280, 272 and 278 to 227, 237 
 Three further savings were not built. Horizons in hashed buckets save 12 bytes, but would let one name's puts expire another's retries. Replicas of
 16 bytes save 16, but limit incarnations and generations. Compacting the log twice as often saves about 25, but doubles the time spent in snapshots.
 
+## Growth since then
+
+`shard_state_benchmark` had been crashing at its first commit, because its map had no shard. Repaired, it gave 852 bytes for a million names with one version each, where the manual still had 236.
+The 852 is right. The benchmark gives each put a sequence and a step of its own, and rollbacks have since added state for both.
+
+| A million names, one version each | Heap bytes per version |
+| --- | --- |
+| Neither | 277 |
+| A sequence, which the version stores for its rollback | 308 |
+| A step of its own, which takes a node of the `StepIndex` | 340 |
+| Both: the name also gets `NameDetails`, `SequenceSteps` and one run | 852 |
+
+A name pays those 480 bytes once, so they matter only for unique names that have both, and until they are reclaimed. The shard then counts 664 bytes against its budget.
+The one run of such a name follows from its two histories, and could be left out until its second put or a rollback. That is not built: a name without `SequenceSteps` means
+a name of release 0.2 to the rollback rules, and the rules for telling them apart would have to cover recoveries, archives and the replay of older entries.
+
 ## Wrong guess: stream changes are rare, so they may be slow
 
 The first version applied a stream change in one entry.
