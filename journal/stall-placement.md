@@ -75,9 +75,13 @@ On real sockets, with sizes and rates at a hundredth and the times unchanged, on
 | Before | 2.63 | 49.6 | 2.34 | 46.6 |
 | The assigner's changes | 2.15 | 31.8 | 2.06 | 29.7 |
 | And the rebalancer's | 1.78 | 31.5 | 1.66 | 32.1 |
+| The same, counting three refusals instead of two of one object | 1.80 | 37.2 | 1.68 | 32.0 |
 | Target, from the share that was stored on its consumer's node | 1.70 | 27.8 | 1.62 | 28.0 |
 
-Every version that was not stored on its consumer's node is now fetched once, and no other. Of the rest, 0.09 are trials of detours, which are a sixth of such a small object, and 0.05 the model and the reduced objects.
+In the traces of the third row, every version that was not stored on its consumer's node is fetched once, and no other. Of the rest, 0.09 are trials of detours, which are a sixth of such a small object, and 0.05 the model and the reduced objects.
 
 **What stands in the way of the drain.** A member reads its oldest versions first, and those are the stored ones, so its link idles for 9 s. Its RAM has room to prefetch two objects, which would gain 2.4 s.
 Keeping the link busy would take draining one name to its end while the others wait, which delays every complete step.
+
+`sent_bytes` also counts a client's download of a private copy from its own node. The ranks of `benchmarks/full_size` poll for a thread pool, and get such copies: on 28 nodes, that was about half of the drain's count.
+The 5.1 TB above include some of it. The changes have not run at full size.
