@@ -57,3 +57,27 @@ tmpfs is opt-in. As the default, it would silently take the disk from a new faul
 With a cold compiler cache and 32 pytest workers, `.ci/run` took 908 s: 633 s for the builds, the linters and the sanitizers, and 275 s for `make test`. That step used 8,700 CPU-seconds, which is every
 core, at load averages of up to 270. Two such runs of the suite had 2 and 3 failures. Three were bugs of the product or the benchmark, and two were sizes that had not followed the capacity rule and
 failed only when the test was slow. The default is now 16 workers, which misses the 15 minutes, until several runs in a row pass with 32 (`TEST_JOBS=32`).
+
+## Margins of the tests
+
+A run on an idle machine failed in a test that had always passed under load. Its wait put a version in each iteration and retired none. A repaired adapter is skipped for the rest of its backoff,
+so only a fast machine filled the space's 16 versions first, and the next put then waited for its 60 s timeout. The product was right: in 40 runs, the adapter was used again after at most 4.9 s.
+
+To find such tests before they fail, a temporary pytest plugin recorded the used share of every timeout (`wait_until`, the client's calls, processes and futures), and both sides of every
+passing `<` or `>`. The workers ran at a niceness of -10, on a machine with a load of 100 to 250.
+
+| Search | Result |
+| --- | --- |
+| Two runs of the suite | A wait that must succeed used at most 62% of its timeout. Those near half wait for a timer of the product, and differed by about 1 s between the runs. |
+| 10,000 runs of the tests under 9 s, each up to 10 times | No failure by chance. Eight tests use fixed names in `shared_cluster`, and so fail when `--repeat` runs them twice on one worker. |
+| Every loop that puts, from the syntax trees | Only the two waits of the adapter tests could fill their space long before their timeout. |
+| Reading | `shutil.rmtree` raced with running or dying nodes in every cleanup and in five tests. One test read a node's entry before it had to exist. Four had a speed limit of 4 or 8 s. |
+| The real-time unit tests, 15 to 150 times each | No failure. The longest step of `MembersLeaveABacklogTogether` took 15% to 32% of its limit in 40 runs, and 51% once. |
+| An `fdatasync` every 100 ms beside the suite, for 15 minutes | None took over 0.3 s, so the tests do not stall each other through the disk. |
+
+Each import of NumPy started 31 OpenBLAS threads that spin, which took 0.95 instead of 0.15 CPU-seconds and delayed the other tests' nodes. The tests now set `OPENBLAS_NUM_THREADS=1` for all processes.
+
+The plugin made two false leads. pytest's hook for passing assertions formats both operands, so comparisons of 12 MB held Python's lock, and a fan-in of 4 s seemed to take 29 s of its 30.
+And without cached bytecode a recipe's program needed seconds to start. A new producer waits only for a sample that is expected within `failure_timeout`, so its put rightly took replicas.
+
+Not done: starting the process tests beside TSan, or with more than 16 workers. Either would shorten the run, and either loads the cores while tests run in real time.
