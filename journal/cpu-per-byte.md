@@ -181,3 +181,6 @@ Beside SST, the paced case took 0.61 and 0.56 CPU-s/GB against 0.56 and 0.66, an
 and each batch wakes the receiver's data thread and the sender. Release 0.3 requested 4 MiB at a time from the receiving thread. Longer batches would leave more bytes on a path that becomes slow, and were not tried.
 
 Sending the request from the data thread while the receiver sleeps (`PostOrRun`) saved 70 wakeups of the receiver, and no CPU time (169 against 168 ms). It was not kept.
+
+The paced case on the idle Zen 3, one round in each of two runs: 1.39 and 1.36 CPU-s/GB at 95 and 93 ms, against SST's 0.91 at 245 ms. With two connections and one client thread it took 1.12 at 115 ms,
+which is barely twice as fast as SST and still costs more. The target remains missed.

@@ -126,3 +126,16 @@ Medians in ms, and in parentheses the CPU time of all five processes:
 
 The last row showed that the cost for each chunk had grown. So a source now keeps one grant of its uplink for a foreground read, instead of taking the scheduler's lock four times for each chunk,
 and both ends return to their event loop once for each MiB. And a path that has reached 4 GB/s gets twelve connections, which changes nothing below that rate.
+
+A second run, with two spaces for most variants. Its builds of 0.4 also checksum each frame.
+
+| Cumulative change | 4 KiB | 1 MB | 30 MB | 300 MB |
+| --- | --- | --- | --- | --- |
+| Release 0.3 | 1.40 to 1.47 (3.4) | 2.72 to 2.80 (5.2) | 5.63, 5.83 (26.5) | 25.7, 26.6 (208) |
+| Before | 1.43, 1.48 (3.6) | 2.69, 2.77 (5.5) | 6.06 (28.7) | 29.7 (215) |
+| Everything kept, with eight connections | | | 5.70, 5.76 (27.8) | 28.1, 29.6 (227) |
+| With twelve | 1.45 to 1.48 (3.7) | 2.68 to 2.69 (5.5) | 5.48, 5.49 (29.9) | 27.0, 28.1 (243) |
+
+So from Python, 300 MB was still 5% slower than in 0.3. In the same run, `bench handoff` took 26.7 ms against 31.2 before and 27.7 in 0.3, and was no slower than 0.3 in any of five pairs.
+Its medians, in the same order, were 5.98, 6.47 and 6.11 ms for 30 MB; 2.25, 2.37 and 2.36 for 1 MB; and 1.40, 1.56 and 1.29 for 4 KiB, whose runs range from 1.1 to 1.7.
+The twelve connections buy 4% of the time with 7% more CPU time. From Python, 4 KiB gained nothing: it makes 3% more sends and 4% more waits than in 0.3, idle traffic included, and their source was not found.

@@ -141,3 +141,11 @@ hand-off took 0.9 to 1.15 ms in that run, untraced. It syncs nothing.
   change large enough for both aims. It breaks I1: a new leader would find a record whose replica may never have arrived, and
   could not tell it from an acknowledged version whose holder has failed since.
 - At 1 MB, the first byte leaves 0.2 ms after the client has written the last, because the target pulls. The source could push.
+
+## Beside SST in 0.4
+
+The targets were 2.5 times SST's time at 4 KiB and 1.3 times at 1 MB. On the idle Zen 3, three alternating rounds of `python -m handoff` gave 1.08 ms against 0.32 (3.4 times), and 2.29 against 0.87 (2.6 times). Raw TCP took 0.05 and 0.27.
+
+To bound what the log's sync costs, `fdatasync` was replaced by an empty function in one of several spaces that took turns: 4 KiB then took 0.75 of the time, and 1 MB 0.87. So even a directory that syncs nothing would be at 2.5 and 2.3 times SST's.
+At 1 MB the target is 1.13 ms, which is the 4 KiB hand-off plus 0.05, while the transfer alone takes 0.27, and I1 puts it before the commit. That sum, 1.3 ms or 1.5 times SST's, is the roofline of this design without the producer's copy and the consumer's checksum.
+Polling for 300 µs gained 5% at 1 MB and nothing measurable at 4 KiB, for twice the CPU time.

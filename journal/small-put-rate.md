@@ -92,3 +92,12 @@ reproduce that on release 0.4, with three nodes, 100-byte objects and `keep_last
 
 Nothing was changed for it, and I did not run the same program on release 0.3, so the earlier figure is unexplained. The latency is that of the
 38,400 outstanding puts.
+
+On an idle 32-core Zen 3 the gap does show. It follows the number of outstanding puts, not the name: 300 clients reached 37,000 a second on one name and on 10,000, where 9 reached 50,000.
+Each waiting put ran two backoff timers for the failure detector, which woke about nine times each. A watch now sleeps through the checks that the current probes cover, and the timers' heap has four children per node.
+Together they halved the heap's share of the nodes' CPU time, from 7.2% to 3.9%; they were not timed separately. Three alternating runs of 4 s, in thousand puts a second:
+
+| | 9 clients | 300 clients | Ratio of the medians |
+| --- | --- | --- | --- |
+| Before | 60.0, 59.5, 56.2 | 44.8, 38.6, 42.3 | 0.71 |
+| After | 55.2, 57.6, 63.5 | 46.3, 43.5, 45.3 | 0.79 (0.71 to 0.84 by round; the target is 0.8) |
