@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 
 from full_size.layout import PERIOD_S
+from full_size.tail import report_tail
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("paths", nargs="+", type=Path)
@@ -96,6 +97,7 @@ def report_campaign() -> None:
             f"  put phase {name:12}",
             format_quantiles([put["timings"][name] for put in puts.values()]),
         )
+    report_tail(puts, deliveries, {host["host"]: host for host in hosts})
     per_period = Counter(int(record["received"] // PERIOD_S) for record in deliveries.values())
     print(
         "GB/s delivered per period:",
