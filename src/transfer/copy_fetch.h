@@ -24,6 +24,7 @@ class CopyFetch : public std::enable_shared_from_this<CopyFetch>, private FetchP
   void HandleBatchEnd() override { ReviewPaths(); }
   void HandleDuplicate(uint32_t index, VerifiedChunk chunk) override;
   void RecordReceivedBytes(uint64_t byte_count) override { received_bytes_ += byte_count; }
+  uint64_t GetReceivedBytes() const override { return received_bytes_; }
   std::function<void()> MakeWakeCallback() override;
 
   Task<> ReviewPeriodically();

@@ -9,6 +9,10 @@ namespace {
 
 constexpr uint32_t kTrialChunkCount = 2;
 constexpr double kMinTotalRateGain = 1.2;
+// In units of the observation time.
+constexpr int kMinLatenessFactor = 3;
+constexpr int kLateProbationFactor = 8;
+constexpr int kMinLateRemainingFactor = 3 * kLateProbationFactor;
 
 }  // namespace
 
@@ -67,10 +71,12 @@ void DetourSet::TryDetours(Duration remaining_time) {
       .remaining_time = remaining_time,
       .has_detour = !detours_.empty(),
       .byte_count = uint64_t{kTrialChunkCount} * targets.front().copy->GetDescriptor().chunk_size};
-  const std::optional<TrialReason> reason = services_.routes.FindTrialReason(trial);
+  const std::optional<double> late_rate = UpdateLateness(source, remaining_time);
+  const std::optional<TrialReason> reason =
+      late_rate ? TrialReason::kLate : services_.routes.FindTrialReason(trial);
   if (!reason) return;
   trial.reason = *reason;
-  search_.Spawn(StartTrials(std::move(targets), trial));
+  search_.Spawn(StartTrials(std::move(targets), trial, late_rate));
 }
 
 bool DetourSet::BypassCutPaths(const std::vector<ReadTarget>& targets) {
@@ -160,7 +166,33 @@ std::optional<double> DetourSet::GetSpeedup(const Detour& detour) const {
   return *rate / std::max(*direct_rate, 1.0);
 }
 
-Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial trial) {
+DetourSet::FetchProgress DetourSet::GetProgress() const {
+  return {services_.loop.GetTime(), listener_.GetReceivedBytes()};
+}
+
+double DetourSet::GetMeanRateSince(const FetchProgress& start) const {
+  const FetchProgress end = GetProgress();
+  return static_cast<double>(end.received_bytes - start.received_bytes) /
+         ToSeconds(end.time - start.time);
+}
+
+std::optional<double> DetourSet::UpdateLateness(NodeId source, Duration remaining_time) {
+  const Duration observation_time = services_.tunables.observation_time;
+  if (remaining_time < kMinLateRemainingFactor * observation_time ||
+      !services_.routes.IsLate(source, GetTotalRate())) {
+    lateness_start_.reset();
+    return std::nullopt;
+  }
+  if (!lateness_start_) lateness_start_ = GetProgress();
+  if (!services_.loop.HasPassed(lateness_start_->time + kMinLatenessFactor * observation_time))
+    return std::nullopt;
+  const double rate = GetMeanRateSince(*lateness_start_);
+  lateness_start_.reset();
+  return rate;
+}
+
+Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial trial,
+                              std::optional<double> late_bytes_per_second) {
   const std::shared_ptr<void> registration =
       trial.reason == TrialReason::kSilence ? nullptr : services_.routes.RegisterTrial();
   std::vector<NodeId> excluded_nodes = used_relays_;
@@ -173,7 +205,7 @@ Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial
       services_.routes.ChooseRelays(trial, services_.tunables.max_detour_count - detours_.size(),
                                     std::move(excluded_nodes), services_.silence_timeout / 2);
   const std::vector<NodeId> relays = co_await search;
-  const double previous_rate = GetTotalRate();
+  const double previous_rate = late_bytes_per_second.value_or(GetTotalRate());
   // Any of several silent sources may be the one that is alive.
   for (size_t i = 0; !relays.empty() && i < std::max(relays.size(), targets.size()); ++i) {
     ReadTarget target = targets[i % targets.size()];
@@ -181,10 +213,16 @@ Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial
     used_relays_.push_back(relays[i % relays.size()]);
     Detour& detour = detours_.emplace_back(*this, std::move(target));
     detour.reason = trial.reason;
-    detour.trial_registration = registration;
     detour.previous_bytes_per_second = previous_rate;
     detour.previous_link_bytes_per_second = services_.downlink.GetLoad().peak_bytes_per_second;
-    detour.path.LimitChunkCount(kTrialChunkCount);
+    if (trial.reason == TrialReason::kLate) {
+      detour.stage = Stage::kProbation;
+      detour.start = GetProgress();
+      detour.probation_end_time = kLateProbationFactor * services_.tunables.observation_time;
+    } else {
+      detour.trial_registration = registration;
+      detour.path.LimitChunkCount(kTrialChunkCount);
+    }
   }
   listener_.MakeWakeCallback()();
 }
@@ -224,9 +262,12 @@ void DetourSet::ReviewDetour(Detour& detour) {
   if (direct_path->busy_time() < services_.routes.GetSettlingTime() &&
       direct_path->completed_chunk_count() < kTrialChunkCount && detour.stage == Stage::kProven)
     return;
-  if (*speedup < GetRequiredSpeedup(detour)) return DropDetour(detour);
+  // The detours of a late fetch are judged together, by the rate that they add.
+  const bool is_late = detour.reason == TrialReason::kLate;
+  if (!is_late && *speedup < GetRequiredSpeedup(detour)) return DropDetour(detour);
   if (detour.stage == Stage::kProven) return;
-  if (GetTotalRate() < kMinTotalRateGain * detour.previous_bytes_per_second ||
+  const double total_rate = is_late ? GetMeanRateSince(detour.start) : GetTotalRate();
+  if (total_rate < kMinTotalRateGain * detour.previous_bytes_per_second ||
       IsProbeOfAFullLink(detour))
     return DropDetour(detour);
   detour.stage = Stage::kProven;

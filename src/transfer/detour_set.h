@@ -12,7 +12,9 @@ namespace rostrum {
 // The paths of one Fetch call that pass through relays.
 //
 // A detour is compared with the direct connections that run at the same time. If the link of either
-// end is full, all of them get about the same rate, so only a slow path lets a detour win.
+// end is full, all of them get about the same rate, so only a slow path lets a detour win. Behind
+// long queues, a trial of two chunks measures only the round trip, so a long fetch that is late
+// starts all of its detours at full rate instead (journal/detours-of-late-transfers.md).
 class DetourSet {
  public:
   DetourSet(const FetchServices& services, ChunkQueue& queue, FetchPath::Listener& listener,
@@ -37,9 +39,14 @@ class DetourSet {
 
   enum class Stage : uint8_t {
     kTrial,      // It carries one or two chunks.
-    kProbation,  // It was faster, and has yet to raise the rate of the fetch.
+    kProbation,  // It has yet to raise the rate of the fetch.
     kProven,
     kDropped,  // It finishes the chunks that it has.
+  };
+
+  struct FetchProgress {
+    TimePoint time;
+    uint64_t received_bytes = 0;
   };
 
   struct Detour {
@@ -52,7 +59,8 @@ class DetourSet {
     std::shared_ptr<void> trial_registration;
     double previous_bytes_per_second = 0;       // Of the fetch, before the trial.
     double previous_link_bytes_per_second = 0;  // The peak.
-    Duration probation_end_time{};              // In the path's busy time.
+    FetchProgress start;
+    Duration probation_end_time{};  // In the path's busy time.
   };
 
   const FetchPath* FindDirectPath(NodeId source) const;
@@ -60,10 +68,15 @@ class DetourSet {
   double GetRequiredSpeedup(const Detour& detour) const;
   bool IsProbeOfAFullLink(const Detour& detour) const;
   double GetTotalRate() const;
+  FetchProgress GetProgress() const;
+  double GetMeanRateSince(const FetchProgress& start) const;
   // Returns the detour's rate over that of a direct connection, once both are known.
   std::optional<double> GetSpeedup(const Detour& detour) const;
   bool IsSearching() const { return search_.GetTaskCount() > 0; }
-  Task<> StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial trial);
+  // Returns the mean rate each time that a fetch with much remaining has been late for a while.
+  std::optional<double> UpdateLateness(NodeId source, Duration remaining_time);
+  Task<> StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial trial,
+                     std::optional<double> late_bytes_per_second = std::nullopt);
   void ReviewDetour(Detour& detour);
   void DropDetour(Detour& detour);
   void RememberDetour(const Detour& detour);
@@ -75,6 +88,7 @@ class DetourSet {
   std::list<Detour> detours_;
   std::vector<NodeId> used_relays_;
   bool has_searched_for_bypass_ = false;
+  std::optional<FetchProgress> lateness_start_;
   TaskGroup search_;
 };
 

@@ -43,6 +43,7 @@ class FetchPath {
     // The listener takes over the chunk's request in the queue.
     virtual void HandleDuplicate(uint32_t index, VerifiedChunk chunk) = 0;
     virtual void RecordReceivedBytes(uint64_t byte_count) = 0;
+    virtual uint64_t GetReceivedBytes() const = 0;
     // Returns a thread-safe function that makes the fetch review its paths.
     virtual std::function<void()> MakeWakeCallback() = 0;
   };

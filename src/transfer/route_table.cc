@@ -98,6 +98,14 @@ bool RouteTable::IsKnownSlowPath(NodeId source, double connection_bytes_per_seco
              kMaxRateFactor * static_cast<double>(history.slow_path->direct_bytes_per_second);
 }
 
+bool RouteTable::IsLate(NodeId source, double bytes_per_second) {
+  constexpr double kMaxLateShare = 0.3;
+  const auto transfer_count = static_cast<double>(transfer_registration_.use_count() - 1);
+  return bytes_per_second * transfer_count <
+             kMaxLateShare * downlink_.GetLoad().peak_bytes_per_second &&
+         loop_.HasPassed(GetHistory(source).late_backoff.end_time);
+}
+
 std::optional<RouteTable::TrialReason> RouteTable::FindTrialReason(const Trial& trial) {
   const NodeId source = trial.source;
   const bool has_headroom = HasHeadroom(trial);
@@ -162,10 +170,11 @@ Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count
     co_return std::vector<NodeId>();
   }
   // One relay may have a slow path itself. A second is tried at once if detours are likely to win.
-  const size_t count =
+  size_t count =
       is_silent || (HasRecentWin() && !trial.has_detour && trial.reason == TrialReason::kHeadroom)
           ? 2
           : 1;
+  if (trial.reason == TrialReason::kLate) count = max_count;
   std::vector<NodeId> relays;
   for (const auto& [node, load] : survey.peers) {
     if (relays.size() < std::min(count, max_count)) relays.push_back(node);
@@ -174,6 +183,13 @@ Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count
 }
 
 void RouteTable::RecordFailedTrial(NodeId source, TrialReason reason, uint64_t relayed_bytes) {
+  if (reason == TrialReason::kLate) {
+    TrialBackoff& backoff = GetHistory(source).late_backoff;
+    // The detours of one trial fail together.
+    if (loop_.HasPassed(backoff.end_time))
+      ExtendBackoff(backoff, 2 * kLongTransferFactor * tunables_.observation_time);
+    return;
+  }
   RefillTrialBudget();
   // Probes have a long backoff, and leave enough of the budget for a trial with a better reason.
   const double min_budget_bytes = reason == TrialReason::kProbe

@@ -40,6 +40,7 @@ struct SourceHistory {
   std::optional<TimePoint> first_clear_win_time;
   TrialBackoff backoff;
   TrialBackoff known_path_backoff;
+  TrialBackoff late_backoff;
   TimePoint expiry_time;
 };
 
@@ -53,6 +54,7 @@ class RouteTable {
     kKnownSlowPath,  // It is as slow as when a detour last won, and has none now.
     kLag,            // The link is full, and its other connections are much faster.
     kProbe,          // Either the link is full, or every path that it has used was slow.
+    kLate,           // A long transfer has much less than its share of the link's peak rate.
   };
 
   struct Trial {
@@ -95,6 +97,8 @@ class RouteTable {
   bool IsLinkCrowded() const;
   // True if a detour from `source` has lately won against about this rate of a direct connection.
   bool IsKnownSlowPath(NodeId source, double connection_bytes_per_second);
+  // True if a transfer at this rate is late, and no late trial for `source` has lately failed.
+  bool IsLate(NodeId source, double bytes_per_second);
 
   // Returns a reason if `trial` may start now. It ignores `trial.reason`.
   std::optional<TrialReason> FindTrialReason(const Trial& trial);

@@ -295,6 +295,33 @@ TEST_P(ChunkFetcherTest, ASlowPathGetsADetourWhileOtherTransfersFillTheLink) {
   WaitForSuccess(long_fetch);
 }
 
+TEST_P(ChunkFetcherTest, ALongFetchAddsUpTheSlowPathsOfASourceBehindLongQueues) {
+  RunBurst({{2, kReader}});
+  for (uint32_t peer = 0; peer < kFetcherCount; ++peer) {
+    if (peer == 1) continue;
+    network_.SetPathRate(NodeId{1}, NodeId{peer}, kFullRate / 8);
+    network_.SetLinkDelay(NodeId{1}, NodeId{peer}, 50ms);
+    network_.SetLinkDelay(NodeId{peer}, NodeId{1}, 50ms);
+  }
+  const ObjectDescriptor object = StoreObject({1}, 15 * kFetchedBytes);
+  // The direct path needs 24 s, and five paths 4.8 s.
+  EXPECT_LT(WaitForSuccess(StartFetch(kReader, object, {.sources = {NodeId{1}}})), 7);
+}
+
+TEST_P(ChunkFetcherTest, ALongFetchRelaysLittleIfTheLinkOfEitherEndHasBecomeSlow) {
+  for (const uint32_t slow_node : {1U, kReader}) {
+    RunBurst({{2, kReader}});
+    nodes_[slow_node].transfer.SetLinkRate(kFullRate / 8);
+    const uint64_t previous_bytes = SumCounter(&TransferCounters::relayed_bytes);
+    const ObjectDescriptor object = StoreObject({1}, 15 * kFetchedBytes);
+    EXPECT_LT(WaitForSuccess(StartFetch(kReader, object, {.sources = {NodeId{1}}})), 1.05 * 24);
+    EXPECT_LT(SumCounter(&TransferCounters::relayed_bytes) - previous_bytes, object.size / 4);
+    for (const FetcherNode& node : nodes_) node.store->RemoveCopy(object.id);
+    nodes_[slow_node].transfer.SetLinkRate(kFullRate);
+    loop_.RunFor(60s);
+  }
+}
+
 TEST_P(ChunkFetcherTest, FourAdaptersCarryOneObjectTogether) {
   plane_.adapter_count = 4;
   for (int burst = 0; burst < 3; ++burst) EXPECT_LT(RunBurst({{1, kReader}}), 0.2 / 3.5) << burst;
