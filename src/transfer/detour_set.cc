@@ -63,20 +63,21 @@ void DetourSet::TryDetours(Duration remaining_time) {
   const NodeId source = targets.front().route.source;
   const FetchPath& direct_path = *FindDirectPath(source);
   if (!direct_path.HasAnswered() && detours_.empty()) return;
-  RouteTable::Trial trial{
-      .source = source,
-      .connection_bytes_per_second = GetDirectRate(source),
-      .connection_count = direct_path.ChooseConnectionCount(),
-      .elapsed_time = direct_path.busy_time(),
-      .remaining_time = remaining_time,
-      .has_detour = !detours_.empty(),
-      .byte_count = uint64_t{kTrialChunkCount} * targets.front().copy->GetDescriptor().chunk_size};
-  const std::optional<double> late_rate = UpdateLateness(source, remaining_time);
+  const uint64_t chunk_size = targets.front().copy->GetDescriptor().chunk_size;
+  RouteTable::Trial trial{.source = source,
+                          .connection_bytes_per_second = GetDirectRate(source),
+                          .connection_count = direct_path.ChooseConnectionCount(),
+                          .elapsed_time = direct_path.busy_time(),
+                          .remaining_time = remaining_time,
+                          .has_detour = !detours_.empty(),
+                          .byte_count = kTrialChunkCount * chunk_size,
+                          .chunk_size = chunk_size,
+                          .late_bytes_per_second = UpdateLateness(source, remaining_time)};
   const std::optional<TrialReason> reason =
-      late_rate ? TrialReason::kLate : services_.routes.FindTrialReason(trial);
+      trial.late_bytes_per_second ? TrialReason::kLate : services_.routes.FindTrialReason(trial);
   if (!reason) return;
   trial.reason = *reason;
-  search_.Spawn(StartTrials(std::move(targets), trial, late_rate));
+  search_.Spawn(StartTrials(std::move(targets), trial));
 }
 
 bool DetourSet::BypassCutPaths(const std::vector<ReadTarget>& targets) {
@@ -191,8 +192,7 @@ std::optional<double> DetourSet::UpdateLateness(NodeId source, Duration remainin
   return rate;
 }
 
-Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial trial,
-                              std::optional<double> late_bytes_per_second) {
+Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial trial) {
   const std::shared_ptr<void> registration =
       trial.reason == TrialReason::kSilence ? nullptr : services_.routes.RegisterTrial();
   std::vector<NodeId> excluded_nodes = used_relays_;
@@ -205,7 +205,7 @@ Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial
       services_.routes.ChooseRelays(trial, services_.tunables.max_detour_count - detours_.size(),
                                     std::move(excluded_nodes), services_.silence_timeout / 2);
   const std::vector<NodeId> relays = co_await search;
-  const double previous_rate = late_bytes_per_second.value_or(GetTotalRate());
+  const double previous_rate = trial.late_bytes_per_second.value_or(GetTotalRate());
   // Any of several silent sources may be the one that is alive.
   for (size_t i = 0; !relays.empty() && i < std::max(relays.size(), targets.size()); ++i) {
     ReadTarget target = targets[i % targets.size()];

@@ -75,8 +75,7 @@ class DetourSet {
   bool IsSearching() const { return search_.GetTaskCount() > 0; }
   // Returns the mean rate each time that a fetch with much remaining has been late for a while.
   std::optional<double> UpdateLateness(NodeId source, Duration remaining_time);
-  Task<> StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial trial,
-                     std::optional<double> late_bytes_per_second = std::nullopt);
+  Task<> StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial trial);
   void ReviewDetour(Detour& detour);
   void DropDetour(Detour& detour);
   void RememberDetour(const Detour& detour);

@@ -10,6 +10,7 @@ namespace {
 struct RunningSurvey {
   Notifier answered;
   std::optional<NodeId> source;
+  TimePoint start_time;
   LinkSurvey result;
 };
 
@@ -18,6 +19,7 @@ Task<> AskForLinkLoad(Rpc& rpc, NodeId node, RunningSurvey& survey) {
   const Result<LinkLoadReply> reply = co_await rpc.Call(node, request, kNoDeadline);
   if (reply.ok() && node == survey.source) {
     survey.result.source = *reply;
+    survey.result.source_answer_time = rpc.loop().GetTime() - survey.start_time;
   } else if (reply.ok()) {
     survey.result.peers.emplace_back(node, *reply);
   }
@@ -29,6 +31,10 @@ bool HasHeadroom(uint64_t bytes_per_second, uint64_t possible_bytes_per_second) 
          kMaxHeadroomUtilization * static_cast<double>(possible_bytes_per_second);
 }
 
+uint64_t CountConnections(const std::pair<NodeId, LinkLoadReply>& peer) {
+  return peer.second.sending_connection_count + peer.second.receiving_connection_count;
+}
+
 uint64_t FindPeakRate(const LinkSurvey& survey) {
   uint64_t rate = std::max(survey.reader.peak_bytes_per_second,
                            survey.source.value_or(LinkLoadReply()).peak_bytes_per_second);
@@ -37,6 +43,8 @@ uint64_t FindPeakRate(const LinkSurvey& survey) {
 }
 
 }  // namespace
+
+size_t LinkSurvey::CountIdlePeers() const { return std::ranges::count(peers, 0, CountConnections); }
 
 bool LinkSurvey::HasReaderHeadroom() const {
   return HasHeadroom(reader.received_bytes_per_second, FindPeakRate(*this));
@@ -69,7 +77,7 @@ LinkLoadReply DescribeLinks(const LinkScheduler& uplink, const LinkScheduler& do
 Task<LinkSurvey> SurveyLinks(Rpc& rpc, std::optional<NodeId> source, std::vector<NodeId> peers,
                              Duration timeout, Duration straggler_timeout) {
   EventLoop& loop = rpc.loop();
-  RunningSurvey survey{Notifier(loop), source};
+  RunningSurvey survey{Notifier(loop), source, loop.GetTime()};
   TaskGroup calls;
   if (source) calls.Spawn(AskForLinkLoad(rpc, *source, survey));
   for (const NodeId peer : peers) calls.Spawn(AskForLinkLoad(rpc, peer, survey));
@@ -79,9 +87,8 @@ Task<LinkSurvey> SurveyLinks(Rpc& rpc, std::optional<NodeId> source, std::vector
     if (!survey.result.peers.empty())
       deadline = std::min(deadline, loop.MakeDeadline(straggler_timeout));
   }
-  std::ranges::stable_sort(survey.result.peers, {}, [](const auto& peer) {
-    return peer.second.sending_connection_count + peer.second.receiving_connection_count;
-  });
+  if (!survey.result.source) survey.result.source_answer_time = loop.GetTime() - survey.start_time;
+  std::ranges::stable_sort(survey.result.peers, {}, CountConnections);
   co_return std::move(survey.result);
 }
 

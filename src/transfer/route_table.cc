@@ -147,7 +147,8 @@ Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count
   const bool may_be_congested = is_silent && IsLinkFull();
   auto surveying = SurveyLinks(
       rpc_, !is_silent || may_be_congested ? std::optional(trial.source) : std::nullopt,
-      std::move(candidates), timeout, may_be_congested ? timeout : tunables_.check_interval);
+      std::move(candidates), timeout,
+      may_be_congested || trial.late_bytes_per_second ? timeout : tunables_.check_interval);
   LinkSurvey survey = co_await surveying;
   if (may_be_congested && survey.source) co_return std::vector<NodeId>();
   survey.reader = DescribeLinks(uplink_, downlink_);
@@ -169,17 +170,34 @@ Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count
       history.known_path_backoff.end_time = survey_time;
     co_return std::vector<NodeId>();
   }
+  if (trial.late_bytes_per_second) co_return ChooseLateRelays(trial, survey, max_count);
   // One relay may have a slow path itself. A second is tried at once if detours are likely to win.
-  size_t count =
+  const size_t count =
       is_silent || (HasRecentWin() && !trial.has_detour && trial.reason == TrialReason::kHeadroom)
           ? 2
           : 1;
-  if (trial.reason == TrialReason::kLate) count = max_count;
   std::vector<NodeId> relays;
   for (const auto& [node, load] : survey.peers) {
     if (relays.size() < std::min(count, max_count)) relays.push_back(node);
   }
   co_return relays;
+}
+
+std::vector<NodeId> RouteTable::ChooseLateRelays(const Trial& trial, const LinkSurvey& survey,
+                                                 size_t max_count) {
+  // With less than a chunk in flight, the cheaper trials are not limited by the round trip.
+  const double bytes_in_flight =
+      trial.late_bytes_per_second.value_or(0) * ToSeconds(survey.source_answer_time);
+  if (bytes_in_flight < static_cast<double>(trial.chunk_size)) {
+    RecordFailedTrial(trial.source, TrialReason::kLate, 0);
+    return {};
+  }
+  // While most nodes are busy, the relayed bytes would delay their transfers.
+  const size_t idle_count = survey.CountIdlePeers();
+  if (2 * idle_count < survey.peers.size()) return {};
+  std::vector<NodeId> relays(std::min(idle_count, max_count));
+  for (size_t index = 0; index < relays.size(); ++index) relays[index] = survey.peers[index].first;
+  return relays;
 }
 
 void RouteTable::RecordFailedTrial(NodeId source, TrialReason reason, uint64_t relayed_bytes) {

@@ -18,6 +18,8 @@ struct TrialBackoff {
   TimePoint end_time;
 };
 
+struct LinkSurvey;
+
 struct SilentAdapter {
   TrialBackoff backoff;
   uint32_t evidence_count = 0;  // The silences during which another adapter received.
@@ -65,7 +67,9 @@ class RouteTable {
     Duration elapsed_time{};
     Duration remaining_time{};
     bool has_detour = false;
-    uint64_t byte_count = 0;  // What the trial carries through each relay.
+    uint64_t byte_count = 0;  // What the trial carries through each relay, unless it is late.
+    uint64_t chunk_size = 0;
+    std::optional<double> late_bytes_per_second;  // Of the whole transfer.
   };
 
   RouteTable(Rpc& rpc, const TransferTunables& tunables, const LinkScheduler& uplink,
@@ -115,6 +119,8 @@ class RouteTable {
 
  private:
   bool HasHeadroom(const Trial& trial) const;
+  std::vector<NodeId> ChooseLateRelays(const Trial& trial, const LinkSurvey& survey,
+                                       size_t max_count);
   bool IsLagging(const Trial& trial) const;
   bool HasRecentWin() const;
   void ExtendBackoff(TrialBackoff& backoff, Duration min_duration) const;

@@ -315,7 +315,7 @@ TEST_P(ChunkFetcherTest, ALongFetchRelaysLittleIfTheLinkOfEitherEndHasBecomeSlow
     const uint64_t previous_bytes = SumCounter(&TransferCounters::relayed_bytes);
     const ObjectDescriptor object = StoreObject({1}, 15 * kFetchedBytes);
     EXPECT_LT(WaitForSuccess(StartFetch(kReader, object, {.sources = {NodeId{1}}})), 1.05 * 24);
-    EXPECT_LT(SumCounter(&TransferCounters::relayed_bytes) - previous_bytes, object.size / 4);
+    EXPECT_LT(SumCounter(&TransferCounters::relayed_bytes) - previous_bytes, object.size / 20);
     for (const FetcherNode& node : nodes_) node.store->RemoveCopy(object.id);
     nodes_[slow_node].transfer.SetLinkRate(kFullRate);
     loop_.RunFor(60s);
