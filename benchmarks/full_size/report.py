@@ -15,7 +15,7 @@ from full_size.tail import report_tail
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("paths", nargs="+", type=Path)
 parser.add_argument(
-    "--exclude", type=int, nargs="*", default=[], help="failed nodes, whose own calls are left out"
+    "--exclude", type=int, nargs="*", default=[], help="failed nodes, whose puts are left out"
 )
 parser.add_argument("--bursts", type=int, default=0, help="the number of bursts that were due")
 parser.add_argument(
@@ -26,7 +26,7 @@ hosts = [json.loads(lzma.decompress(path.read_bytes())) for path in arguments.pa
 records = defaultdict(list)
 for host in hosts:
     for record in host["records"]:
-        if record.get("node") not in arguments.exclude:
+        if record.get("node") not in arguments.exclude or record["kind"] in ("got", "trained"):
             records[record["kind"]].append({**record, "host": host["host"]})
 
 
