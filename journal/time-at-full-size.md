@@ -8,7 +8,7 @@ How long does a rack's repair take, how many bytes does a stall move, and what s
 
 ## Answer
 
-**The 90% is level, at 1.1 to 1.5 times the limit's, in every burst from the first, also through a machine's failure. The last is not:** a few producers fall up to 43 s behind, and catch up only when their machine recovers.
+**The 90% is level, at 1.1 to 1.6 times the limit's, in every burst from the first, also through a machine's failure. The last is not:** a few producers fall up to 43 s behind, and catch up only when their machine recovers.
 Plain TCP also falls behind on such machines, but to 18 s. A rack's repair still has a long tail, and a stall moved more bytes than in 0.3. No version was lost, and all 80,834 payloads matched their digests.
 
 ## Method
@@ -35,7 +35,7 @@ Ranks end 10 to 23 s after the last burst is due; "later" means not by then.
 | Bursts 4 to 8: a rack of 40 is cut off in the first | 3.1 to 3.8 | 4.3 to 8.7 | 12 to 33 | 33 to 40, or later |
 | Bursts 9 to 12 | 3.1 to 3.2 | 4.1 to 4.6 | 26, or later | later |
 
-The failed machines' own puts are left out. The space delivered 34 to 37 GB/s at 300 MB. It sent 1.16 bytes per snapshot byte, models and reduced objects included (0.3: 1.27), and 0.5% of the snapshots took a second transfer (0.3: 58% in burst 1).
+The failed machines' own puts are left out. The space delivered 34 to 37 GB/s at 300 MB. Nodes sent 1.16 bytes per snapshot byte, models and reduced objects included (0.3: 1.27), and 0.5% of the snapshots took a second transfer (0.3: 58% in burst 1).
 
 | The first 5 s of burst 1, 300 MB | Mean over the machines |
 | --- | --- |
@@ -60,9 +60,10 @@ The median put spent 3.80 s on its replica, 0.04 s each on its reservation and i
 | Run | Result |
 | --- | --- |
 | A rack of 40 is cut off | Dead after 5 s. The versions without a replica fell to 347 within 3 more seconds, to 36 after 18 s in all, and to none after **37 s** (0.3: 47; the aim is 15). The sources of the last were not traced; a slow machine needs 6 to 10 s for one snapshot at half of its rate. Up to 186 names moved per burst, and the 90% was 2.2 times its earlier value for one burst. No call on a healthy node failed. |
-| Analysis stalls for 60 s, at 300 MB (2.15 TB) | No refusal, but the median acknowledgement went from 4.2 s to 6 and finally 14, and the 90% to 41. **91% of the deliveries took a second transfer** (0.3: 76%). After 65 s of draining, 69% had been delivered, for 2.4 network bytes per byte put. The drain delivered 20 to 30 GB/s while the links carried 42. [The causes](stall-placement.md) were in the group's assignment. |
+| Analysis stalls for 60 s, at 300 MB (2.15 TB) | No refusal, but the median acknowledgement went from 4.2 s to 6 and finally 14, and the 90% to 41. **91% of the deliveries took a second transfer** (0.3: 76%). After 65 s of draining, 69% had been delivered. The drain delivered 20 to 30 GB/s while the links carried 42. [The causes](stall-placement.md) were in the group's assignment. |
+| The same after their fix, on 50 machines at 270 MB (389 GB) | 47% took a second transfer, about those that did not fit on the consumers' nodes. The median acknowledgement stayed at 2.8 to 3.5 s. 95% were consumed after 29 s of draining. |
 
 ## Wrong guesses
 
 - **That the stolen CPU time explained the tail**, as [on 50 machines](time-on-50-machines-through-faults.md). Plain TCP to eight peers sends 160 to 250 MB/s from a machine that has lost 57%, where Rostrum sent 100 to 130.
-- **That a stall was solved,** because one machine showed 1.45 bytes per byte. That benchmark had few members, which all resumed in step.
+- **That a stall was solved,** because one machine showed 1.45 bytes per byte. Its figure did not carry over to 200 members.

@@ -33,7 +33,11 @@ def describe_handoff(put: dict, delivery: dict, hosts: dict[int, dict]) -> dict:
 
 def report_tail(puts: dict, deliveries: dict, hosts: dict[int, dict]) -> None:
     handoffs = sorted(
-        (describe_handoff(put, deliveries[key], hosts) for key, put in puts.items() if key in deliveries),
+        (
+            describe_handoff(put, deliveries[key], hosts)
+            for key, put in puts.items()
+            if key in deliveries
+        ),
         key=lambda handoff: -handoff["total"],
     )
     for share in (1, 10 * TAIL_SHARE, TAIL_SHARE):
@@ -41,7 +45,10 @@ def report_tail(puts: dict, deliveries: dict, hosts: dict[int, dict]) -> None:
         columns = {name: np.array([handoff[name] for handoff in group]) for name in group[0]}
         print(
             f"slowest {len(group)}, mean seconds:",
-            *(f"{name} {columns[name].mean():.2f};" for name in ("total", "previous put", "put", "after the put")),
+            *(
+                f"{name} {columns[name].mean():.2f};"
+                for name in ("total", "previous put", "put", "after the put")
+            ),
             f"second transfers {columns['second transfer'].sum()};",
             *(
                 f"{role}s on {len(set(columns[f'{role} host']))} hosts,"

@@ -31,10 +31,6 @@ bool HasHeadroom(uint64_t bytes_per_second, uint64_t possible_bytes_per_second) 
          kMaxHeadroomUtilization * static_cast<double>(possible_bytes_per_second);
 }
 
-uint64_t CountConnections(const std::pair<NodeId, LinkLoadReply>& peer) {
-  return peer.second.sending_connection_count + peer.second.receiving_connection_count;
-}
-
 uint64_t FindPeakRate(const LinkSurvey& survey) {
   uint64_t rate = std::max(survey.reader.peak_bytes_per_second,
                            survey.source.value_or(LinkLoadReply()).peak_bytes_per_second);
@@ -43,8 +39,6 @@ uint64_t FindPeakRate(const LinkSurvey& survey) {
 }
 
 }  // namespace
-
-size_t LinkSurvey::CountIdlePeers() const { return std::ranges::count(peers, 0, CountConnections); }
 
 bool LinkSurvey::HasReaderHeadroom() const {
   return HasHeadroom(reader.received_bytes_per_second, FindPeakRate(*this));
@@ -88,7 +82,9 @@ Task<LinkSurvey> SurveyLinks(Rpc& rpc, std::optional<NodeId> source, std::vector
       deadline = std::min(deadline, loop.MakeDeadline(straggler_timeout));
   }
   if (!survey.result.source) survey.result.source_answer_time = loop.GetTime() - survey.start_time;
-  std::ranges::stable_sort(survey.result.peers, {}, CountConnections);
+  std::ranges::stable_sort(survey.result.peers, {}, [](const auto& peer) {
+    return peer.second.sending_connection_count + peer.second.receiving_connection_count;
+  });
   co_return std::move(survey.result);
 }
 

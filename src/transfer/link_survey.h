@@ -17,7 +17,6 @@ struct LinkSurvey {
   std::vector<std::pair<NodeId, LinkLoadReply>> peers;  // The least busy first.
   Duration source_answer_time{};  // Without an answer, the duration of the survey.
 
-  size_t CountIdlePeers() const;
   // True if some node has carried much more than the reader's link does now.
   bool HasReaderHeadroom() const;
   // True if the source's other readers, or a load on every link, explain a transfer's low rate.

@@ -99,10 +99,9 @@ bool RouteTable::IsKnownSlowPath(NodeId source, double connection_bytes_per_seco
 }
 
 bool RouteTable::IsLate(NodeId source, double bytes_per_second) {
-  constexpr double kMaxLateShare = 0.3;
   const auto transfer_count = static_cast<double>(transfer_registration_.use_count() - 1);
   return bytes_per_second * transfer_count <
-             kMaxLateShare * downlink_.GetLoad().peak_bytes_per_second &&
+             tunables_.late_share * downlink_.GetLoad().peak_bytes_per_second &&
          loop_.HasPassed(GetHistory(source).late_backoff.end_time);
 }
 
@@ -170,7 +169,11 @@ Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count
       history.known_path_backoff.end_time = survey_time;
     co_return std::vector<NodeId>();
   }
-  if (trial.late_bytes_per_second) co_return ChooseLateRelays(trial, survey, max_count);
+  const bool is_late = trial.reason == TrialReason::kLate;
+  if (is_late && !NeedsLateTrial(trial, survey.source_answer_time)) {
+    RecordFailedTrial(trial.source, trial.reason, 0);
+    co_return std::vector<NodeId>();
+  }
   // One relay may have a slow path itself. A second is tried at once if detours are likely to win.
   const size_t count =
       is_silent || (HasRecentWin() && !trial.has_detour && trial.reason == TrialReason::kHeadroom)
@@ -178,26 +181,9 @@ Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count
           : 1;
   std::vector<NodeId> relays;
   for (const auto& [node, load] : survey.peers) {
-    if (relays.size() < std::min(count, max_count)) relays.push_back(node);
+    if (relays.size() < (is_late ? max_count : std::min(count, max_count))) relays.push_back(node);
   }
   co_return relays;
-}
-
-std::vector<NodeId> RouteTable::ChooseLateRelays(const Trial& trial, const LinkSurvey& survey,
-                                                 size_t max_count) {
-  // With less than a chunk in flight, the cheaper trials are not limited by the round trip.
-  const double bytes_in_flight =
-      trial.late_bytes_per_second.value_or(0) * ToSeconds(survey.source_answer_time);
-  if (bytes_in_flight < static_cast<double>(trial.chunk_size)) {
-    RecordFailedTrial(trial.source, TrialReason::kLate, 0);
-    return {};
-  }
-  // While most nodes are busy, the relayed bytes would delay their transfers.
-  const size_t idle_count = survey.CountIdlePeers();
-  if (2 * idle_count < survey.peers.size()) return {};
-  std::vector<NodeId> relays(std::min(idle_count, max_count));
-  for (size_t index = 0; index < relays.size(); ++index) relays[index] = survey.peers[index].first;
-  return relays;
 }
 
 void RouteTable::RecordFailedTrial(NodeId source, TrialReason reason, uint64_t relayed_bytes) {
@@ -300,6 +286,13 @@ bool RouteTable::IsLagging(const Trial& trial) const {
          std::min(trial.elapsed_time, trial.remaining_time) >= GetSettlingTime() &&
          tunables_.min_detour_speedup * trial.connection_bytes_per_second <
              load.bytes_per_second / (load.connection_count + 1);
+}
+
+// The cheaper trials suffice if the round trip is short, or a chunk takes much longer than it.
+bool RouteTable::NeedsLateTrial(const Trial& trial, Duration round_trip_time) const {
+  return round_trip_time >= tunables_.check_interval &&
+         trial.late_bytes_per_second.value_or(0) * ToSeconds(2 * tunables_.observation_time) >=
+             static_cast<double>(trial.chunk_size);
 }
 
 bool RouteTable::HasRecentWin() const {

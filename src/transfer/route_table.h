@@ -18,8 +18,6 @@ struct TrialBackoff {
   TimePoint end_time;
 };
 
-struct LinkSurvey;
-
 struct SilentAdapter {
   TrialBackoff backoff;
   uint32_t evidence_count = 0;  // The silences during which another adapter received.
@@ -119,8 +117,7 @@ class RouteTable {
 
  private:
   bool HasHeadroom(const Trial& trial) const;
-  std::vector<NodeId> ChooseLateRelays(const Trial& trial, const LinkSurvey& survey,
-                                       size_t max_count);
+  bool NeedsLateTrial(const Trial& trial, Duration round_trip_time) const;
   bool IsLagging(const Trial& trial) const;
   bool HasRecentWin() const;
   void ExtendBackoff(TrialBackoff& backoff, Duration min_duration) const;

@@ -43,6 +43,9 @@ struct TransferTunables {
   uint64_t max_detour_count = GetTuningValue("ROSTRUM_DETOURS", 4);  // Per fetch.
   // A detour passes its trial if it is this many times as fast as a direct connection.
   double min_detour_speedup = 2;
+  // A transfer is late below this part of an equal share of the link's peak rate. Zero relays a
+  // twentieth less of the bytes, and leaves a longer tail (journal/detours-of-late-transfers.md).
+  double late_share = static_cast<double>(GetTuningValue("ROSTRUM_LATE_PERCENT", 30)) / 100;
   // Failed trials may carry this share of the bytes that the node receives.
   double trial_byte_share = 0.02;
   // How long a node remembers an unused route, and its longest pause between two failed trials.
