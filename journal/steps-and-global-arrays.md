@@ -58,9 +58,11 @@ are each limited to one in 5 ms, and two commits. But a reader decides from the 
 | From the last commit to the delivery | Before | After |
 | --- | --- | --- |
 | `StepDeliveryTest`: 24 empty blocks in simulated time, which has no CPU time or sync | 8.7 to 9.3 ms | 1.4 to 1.9 ms |
+| 600 blocks on an idle 32-core VM, medians of 20 steps in five alternating runs | 12.8 to 14.4 ms | 9.0 to 9.9 ms |
+| The slowest step of each of those runs | 17 to 22 ms | 13 to 16 ms |
 | 600 blocks, medians of 20 steps in three alternating runs, at a load average of 170 on 32 cores | 19.4, 21.1, 23.7 ms | 14.4, 16.3, 14.2 ms |
 | `get_step` of that step in the same runs | 12.4 to 12.6 ms | 12.5 to 13.3 ms |
 
-What remains is CPU time in sequence. A `get_step` of 600 blocks took 17 ms of it on that host, and at least 7.2 ms of wall time: 5.8 ms in the client, 5.5 ms in its node and the rest in the
+What remains is CPU time in sequence. A `get_step` of 600 blocks takes 8 ms on the idle VM. It took 17 ms of CPU time on the loaded one, and at least 7.2 ms of wall time: 5.8 ms in the client, 5.5 ms in its node and the rest in the
 shards and holders. About half is for the headers. No function has over 6% of the profile, so only fewer copies of each version's description would help.
 Reading the headers in four concurrent requests instead of two gained nothing: 9.8 to 11.8 ms, against 9.9 to 10.8 ms in four alternating runs at a load average of 100.
