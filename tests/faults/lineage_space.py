@@ -1,12 +1,12 @@
 """A space under the recorded workload, with a recipe whose puts and gets are in the history."""
 
-import hashlib
 import itertools
 import time
 from typing import NamedTuple
 
 import rostrum
 import workload
+from recipe_program import compute_digest
 from recording_client import LARGE_NAME, LARGE_SIZE, check_result, generate_payload
 
 RECIPE = "expand"
@@ -15,19 +15,11 @@ OUTPUT_SIZES = range(200_000, 400_000)
 LATE_ANSWER_SECONDS = 0.4  # A tenth of the default `failure_timeout`.
 
 
-def compute_digest(chunks):
-    return hashlib.sha256(b"|".join(map(bytes, chunks))).hexdigest()
-
-
-def expand_bytes(chunks, parameters):
-    """Reproduce the output only if `chunks` are the bytes of its inputs, in order."""
-    if compute_digest(chunks) != parameters["input_digest"]:
+def expand_inputs(inputs, parameters):
+    """Reproduce the output only if `inputs` have the bytes of its inputs, in order."""
+    if compute_digest(item.data for item in inputs) != parameters["input_digest"]:
         return b"incorrect inputs"
     return generate_payload(parameters["name"], parameters["step"]).tobytes()
-
-
-def expand_inputs(inputs, parameters):
-    return expand_bytes([item.data for item in inputs], parameters)
 
 
 class CommittedPut(NamedTuple):
@@ -48,6 +40,8 @@ class LineageSpace:
         self.client = run.client
         self.holder = self.cluster.nodes[6]
         self.producer = run.connect(self.holder)
+        self.saved_outputs = self.cluster.directory / "outputs"  # For recipe_program, by step.
+        self.saved_outputs.mkdir()
         self._counter = itertools.count(1)
         run.start_workers(self.cluster.nodes[4:6])
 
@@ -95,9 +89,12 @@ class LineageSpace:
         return next(step for step in self._counter if generate_payload(name, step).size in sizes)
 
     def make_lineage(self, name, inputs, step=None):
+        if step is None:
+            step = self.choose_step(name, OUTPUT_SIZES)
+            (self.saved_outputs / str(step)).write_bytes(generate_payload(name, step))
         parameters = {
             "name": name,
-            "step": step or self.choose_step(name, OUTPUT_SIZES),
+            "step": step,
             "input_digest": compute_digest(generate_payload(put.name, put.step) for put in inputs),
         }
         return rostrum.Lineage(RECIPE, [(put.name, put.version) for put in inputs], parameters)

@@ -29,7 +29,7 @@ def crash_marker(tmp_path):
 @pytest.fixture
 def command_workers(space, tmp_path, crash_marker):
     command = [EXECUTABLE, "worker", f"--space={space.cluster.space}", f"--recipe={RECIPE}"]
-    program = [sys.executable, recipe_program.__file__, crash_marker]
+    program = [sys.executable, recipe_program.__file__, crash_marker, space.saved_outputs]
     environment = make_environment(space.cluster.space) | {"TMPDIR": str(tmp_path)}
     workers = [
         spawn_process([*command, f"--node={node}", "--", *program], env=environment)
