@@ -71,6 +71,9 @@ Small objects are read with `GetMany`, which does not know the cut's pins. A res
 **What stands in the way.** Of the checkpoint's 14.5 s, 9 are the command's own CPU time, mostly on one thread that rebuilds each shard's state and the manifest. The restore is bound by the nodes' cores: each name is still a put with its own
 replication message and log entry, and a second entry for its history. The data and consensus threads take 70% of the nodes' samples, and no function over 2%. 15 s needs a log entry and a replication message per batch.
 
+The histories and acknowledgements have since been batched, with one entry for up to 512 names of a shard. At a load average near 130, the restore then took 51 s and the checkpoint 14.9 s, so that
+shows no gain in time. Before it, 400,000 names cost about 300 µs of CPU time each, of which the data threads had 34% and the consensus threads 29%. The puts are still single, and no idle machine has timed this.
+
 **Failure.** With a thousand names in flight, an import of retired names filled a small shard faster than its leader reclaimed them. Those requests now wait for room, as puts do.
 
 ## Yielding the link
@@ -91,6 +94,13 @@ because an overdue batch is repeated elsewhere, and a slow checkpoint can fail a
 The second row used a new connection for each write, which penalizes small writes. The first also waits for the one disk behind the emulation.
 A hand-off still waits for the up to 16 MiB that are in flight, which is 5% of 300 MB but explains the last row. Slices that shrink on a slow link were rejected on paper: they cannot tell it from a filesystem
 with slow flushes, whose rate they would ruin.
+
+| Share of the sum of the links, three checkpoints each | 4 nodes | 16 nodes | 64 nodes |
+| --- | --- | --- | --- |
+| 20 objects of 2 MB for each node, at 2 MB/s | 91, 90, 88% | 78, 79, 80% | 68, 69, 70% |
+| 70 objects for each node, at 5 MB/s | | 85, 86, 82% | |
+
+The target is 85%. In the first row the smallest batch is a seventh of a node's share, so we suspect the last batches; that was not traced.
 
 ## Not built
 
