@@ -108,3 +108,6 @@ The changes were measured together, not alternately, at load averages from 110 t
 after (0.86 to 1.16 s, and once 1.78). Twelve more runs of the old code, four at a time on a saturated host, all fell behind and are not counted. My first guess, that messages needed detours too, explained none of the traced bursts.
 
 With cut paths, a producer's get of a small model took 2.1 s: the version had retired, one holder said so, and the other was behind the cut. A first attempt now looks the version up again after one hedge timeout.
+
+Later runs, two at a time at load averages from 105 to 370, were worse: 5 of 11 with slow paths were within 1.2 s (the others 1.23 to 6.0 s), and 5 of 11 with cut paths (1.21 to 6.3 s). They were not traced,
+and the old code did not run beside them. Neither case has run on an idle machine since these changes, so the manual keeps its earlier figures.
