@@ -110,6 +110,8 @@ Status RunSpillBenchmark(SpillOptions options) {
       ROSTRUM_RETURN_IF_ERROR(cgroup.LimitMemory(local.ram_bytes + options.memory_overhead_bytes));
     }
   }
+  // Each node has its memory limit to itself.
+  if (options.memory_overhead_bytes > 0) local.node_arguments.emplace_back("--nodes-per-host=1");
   local.edit_command = [&](uint32_t node_index, std::vector<std::string>& arguments) {
     cgroups.at(node_index).WrapCommand(arguments);
     shared_cgroup.WrapCommand(arguments);
