@@ -103,6 +103,8 @@ void AddNodeMetrics(const NodeStatus& node, MetricSet& metrics) {
   metrics.AddHistogram("node_put_seconds", "Puts that the node coordinated", usage.put_times,
                        labels);
   metrics.AddHistogram("node_commit_seconds", "Their commits", usage.commit_times, labels);
+  metrics.AddHistogram("node_handoff_seconds", "Hand-offs to the node's subscribers",
+                       usage.handoff_times, labels);
 }
 
 void AddStreamMetrics(const std::string& name, const StreamStatus& stream, MetricSet& metrics) {

@@ -96,6 +96,7 @@ NodeUsage Node::GetUsage() const {
   const TransferCounters bulk_counters = environment_.transfer.GetCounters();
   usage.put_times = put_services_.put_times;
   usage.commit_times = put_services_.commit_times;
+  usage.handoff_times = reader_.handoff_times();
   usage.hedged_bytes = put_services_.rates.hedged_bytes;
   usage.sent_bytes = bulk_counters.sent_bytes + inline_counters_.sent_bytes;
   usage.received_bytes = bulk_counters.received_bytes + inline_counters_.received_bytes;

@@ -55,6 +55,9 @@ struct NodeUsage {
   // Of the committed puts that the node has coordinated: all of PutTimings, and its `commit`.
   DurationHistogram put_times;
   DurationHistogram commit_times;
+  // Of the versions that the node has passed to its subscribers, since the start of their transfer
+  // to the node, or else since their event. It needs no common clock with the producer.
+  DurationHistogram handoff_times;
 };
 
 struct NodeStatus {

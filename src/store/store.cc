@@ -266,6 +266,10 @@ class TieredStore final : public Store {
     return verifier_.DependsOnFailingDisk(static_cast<const StoredCopy&>(copy));
   }
 
+  TimePoint GetArrivalTime(const Copy& copy) const override {
+    return static_cast<const StoredCopy&>(copy).arrival_time;
+  }
+
   DiskMonitor& GetDiskMonitor() override { return monitor_; }
 
   bool IsOnDisk(const Copy& copy) const override {

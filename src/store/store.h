@@ -216,6 +216,8 @@ class Store {
   virtual Task<Status> VerifyCopy(std::shared_ptr<Copy> copy, VerificationScope scope) = 0;
   // True if the copy's bytes or its durability rely on a failed disk or on a damaged block.
   virtual bool DependsOnFailingDisk(const Copy& copy) const = 0;
+  // Returns when the copy was created, or found on the disk.
+  virtual TimePoint GetArrivalTime(const Copy& copy) const = 0;
   virtual DiskMonitor& GetDiskMonitor() = 0;
   // `handler`, which may be null, runs when a read from disk fails or returns wrong bytes, and when
   // the header of a copy that is only on disk cannot be written.

@@ -77,6 +77,8 @@ def test_metrics_are_valid_and_a_stalled_scraper_blocks_no_other(shared_cluster)
     name = 'a"b\\c\nd'
     shared_cluster.connect().create_stream(name, until_consumed=["größe"])
     shared_cluster.connect().put(name, b"12345")
+    with shared_cluster.connect().subscribe(name) as subscription:
+        next(iter(subscription))
     command = [EXECUTABLE, "metrics", "--space", shared_cluster.space, "--port=0"]
     with spawn_process(command, stdout=subprocess.PIPE, text=True) as exporter:
         try:
@@ -93,8 +95,8 @@ def test_metrics_are_valid_and_a_stalled_scraper_blocks_no_other(shared_cluster)
             exporter.kill()
     families = {family.name: family.samples for family in text_string_to_metric_families(text)}
     assert [sample.value for sample in families["rostrum_node_up"]] == [1, 1, 1]
-    for histogram in ("rostrum_node_put_seconds", "rostrum_node_commit_seconds"):
-        samples = families[histogram]
+    for operation in ("put", "commit", "handoff"):
+        samples = families[f"rostrum_node_{operation}_seconds"]
         put_count = sum(sample.value for sample in samples if sample.name.endswith("_count"))
         assert put_count >= 1
         assert sum(s.value for s in samples if s.labels.get("le") == "+Inf") == put_count

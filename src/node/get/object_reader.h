@@ -7,6 +7,7 @@
 #include "node/get/indirect_fetcher.h"
 #include "node/get/object_fetcher.h"
 #include "node/get/poll_aggregator.h"
+#include "protocol/duration_histogram.h"
 #include "protocol/session_messages.h"
 
 namespace rostrum {
@@ -34,6 +35,9 @@ class ObjectReader {
 
   ObjectFetcher& fetcher() { return fetcher_; }
   PollAggregator& polls() { return polls_; }
+  // See NodeUsage.
+  DurationHistogram& handoff_times() { return handoff_times_; }
+  const DurationHistogram& handoff_times() const { return handoff_times_; }
 
   // Tries the holders, and looks up the record again, until `deadline`. Fails with kRetired, kLost,
   // kNotFound after the stream's deletion, or kUnavailable. For `ignores_group_loss`, see
@@ -72,6 +76,7 @@ class ObjectReader {
   ObjectFetcher& fetcher_;
   IndirectFetcher indirect_fetcher_;
   PollAggregator polls_;
+  DurationHistogram handoff_times_;
   // A read of about this size has waited for RAM in vain, as it does while views fill the arena.
   // Reads of at least this size do not wait until one of them is admitted.
   uint64_t refused_size_ = kNoRefusedSize;

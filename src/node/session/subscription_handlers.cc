@@ -24,6 +24,13 @@ ObjectAccess MakeObjectAccess(SessionContext& context) {
     const std::shared_ptr<Copy> copy = context.store.FindCopy(object);
     return copy ? std::optional(copy->GetReadyBytes()) : std::nullopt;
   };
+  access.on_handoff = [&context, subscription_time = context.loop.GetTime()](ObjectId object,
+                                                                             TimePoint start_time) {
+    if (const std::shared_ptr<Copy> copy = context.store.FindCopy(object))
+      start_time =
+          std::min(start_time, std::max(context.store.GetArrivalTime(*copy), subscription_time));
+    context.reader.handoff_times().RecordDuration(context.loop.GetTime() - start_time);
+  };
   if (context.is_local) {
     access.prefetch = [&context](const VersionRecord& record) {
       return context.reader.Prefetch(record);

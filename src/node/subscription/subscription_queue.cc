@@ -152,6 +152,8 @@ std::optional<OpenedEvent> SubscriptionQueue::TakeEvent(bool is_large_allowed) {
   }
   EndHolderLoad(entry);
   if (entry.IsLarge()) queue.large_bytes -= entry.event.record->object.size;
+  if (entry.object && !entry.is_acknowledged)
+    access_.on_handoff(entry.object->record.object.id, entry.queue_time);
   OpenedEvent opened{std::move(entry.event), std::move(entry.object), entry.is_acknowledged};
   RemoveHead(queue);
   const bool has_backlog = !queue.entries.empty();

@@ -32,6 +32,8 @@ struct ObjectAccess {
   std::function<void(ObjectId)> on_arrival;
   // Returns the ready bytes of this node's copy, or no value if it has none.
   std::function<std::optional<uint64_t>(ObjectId)> get_received_bytes;
+  // Called when an object leaves the queue for the client, with the time at which its event came.
+  std::function<void(ObjectId, TimePoint)> on_handoff = [](ObjectId, TimePoint) {};
 };
 
 struct OpenedEvent {

@@ -205,6 +205,25 @@ TEST_F(LargePutTest, TimingsDivideThePutIntoItsPhases) {
   EXPECT_GT(node->usage.put_times.sum, 4s);
 }
 
+TEST_F(LargePutTest, HandOffTimeBeginsWithTheTransferButNotBeforeTheSubscription) {
+  const auto poll_and_sum_times = [this](size_t host_index) {
+    session::PollRequest request{SubscriptionId{host_index}};
+    request.timeout = 10s;
+    EXPECT_EQ(loop_.RunTask(sessions_.back().Call(request, kLargePutTimeout))->events.size(), 1);
+    return ToSeconds(space_.hosts()[host_index].process->node->GetUsage().handoff_times.sum);
+  };
+  JoinGroup(1);
+  const TimePoint start_time = loop_.GetTime();
+  WriteObject();
+  ASSERT_THAT(CommitAndListHolders(), ElementsAre("n0", "n1"));
+  const double seconds = poll_and_sum_times(1);
+  EXPECT_NEAR(seconds, ToSeconds(loop_.GetTime() - start_time), 0.1);
+
+  const session::SubscribeRequest request{.patterns = {"snapshot/*"}, .timeout = kLargePutTimeout};
+  ASSERT_TRUE(loop_.RunTask(OpenSession(0).Call(request, kLargePutTimeout)).ok());
+  EXPECT_LT(poll_and_sum_times(0), 0.1);
+}
+
 class StaleEpochTest : public LargePutTest {
  protected:
   void SetUp() override {
