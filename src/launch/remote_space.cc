@@ -1,6 +1,8 @@
 #include "launch/remote_space.h"
 
 #include <algorithm>
+#include <functional>
+#include <iterator>
 #include <map>
 #include <set>
 
@@ -37,22 +39,54 @@ Status CheckHostsHoldSpace(const SpaceDirectory& space,
       space.path().string(), SummarizeList(previous_names));
 }
 
+// Returns the nodes of a stopped space that should get a host, the latest to start or exit first.
+// A node that died earlier has been repaired, and its replacement has the data.
+std::vector<std::string> ListMovableNames(const SpaceDirectory& space,
+                                          const std::vector<std::string>& names,
+                                          size_t host_count) {
+  std::multimap<std::filesystem::file_time_type, std::string, std::greater<>> names_by_time;
+  size_t saved_count = 0;
+  for (const std::string& name : names) {
+    std::error_code error;
+    const std::filesystem::path path = space.path() / kProcessRecordDirectory / EscapeLabel(name);
+    names_by_time.emplace(std::filesystem::last_write_time(path, error), name);
+    if (space.HasShutdownRecord(name)) ++saved_count;
+  }
+  std::vector<std::string> movable_names;
+  for (const auto& [time, name] : names_by_time) movable_names.push_back(name);
+  // After a crash every host keeps its node instead, because it may have that node's last logs.
+  if (space.IsMarkedStopped() || 2 * saved_count >= std::min(names.size(), host_count) + 1)
+    movable_names.resize(std::min(names.size(), host_count));
+  return movable_names;
+}
+
 // With spill_dir the data is on no host, so a stopped space resumes on others.
 Result<NodeNamesByHost> ChooseNodeNames(const SpaceDirectory& space, const std::vector<Host>& hosts,
                                         const std::vector<std::string>& previous_names,
                                         bool is_stopped) {
   if (space.settings().spill_directory.empty()) {
     if (is_stopped) ROSTRUM_RETURN_IF_ERROR(CheckHostsHoldSpace(space, previous_names, hosts));
-    return AssignNodeNames(hosts, {}, {}, /*may_move_nodes=*/false);
+    return AssignNodeNames(hosts, {}, {}, {});
   }
   const std::filesystem::path path = space.path() / kNodeNamesFile;
   Result<NodeNamesByHost> previous = ReadJsonFile<NodeNamesByHost>(path, 16 * kMiB);
   if (previous.code() == ErrorCode::kNotFound) previous = NodeNamesByHost();
   ROSTRUM_RETURN_IF_ERROR(previous);
-  NodeNamesByHost names = AssignNodeNames(hosts, previous_names, *previous, is_stopped);
+  NodeNamesByHost names =
+      AssignNodeNames(hosts, previous_names, *previous,
+                      is_stopped ? ListMovableNames(space, previous_names, hosts.size())
+                                 : std::vector<std::string>());
   // A host that this command omits may still run its node.
   std::set<std::string> assigned_names;
   for (const auto& [host, name] : names) assigned_names.insert(name);
+  std::vector<std::string> omitted_names;
+  std::ranges::set_difference(previous_names, assigned_names, std::back_inserter(omitted_names));
+  if (is_stopped && !omitted_names.empty()) {
+    PrintError(fmt::format(
+        "warning: no host is left for these nodes, so their replicas stay unavailable: {}; add "
+        "hosts, or `rostrum node-remove` those that were replaced",
+        SummarizeList(omitted_names)));
+  }
   std::erase_if(*previous,
                 [&](const auto& entry) { return assigned_names.contains(entry.second); });
   previous->insert(names.begin(), names.end());

@@ -152,7 +152,10 @@ def test_up_resumes_on_other_hosts(spill_directory):
         versions = put_versions(space.connect())
         space.run("down")
         shutil.rmtree(space.data_directory)
-        assert "Ready: 3 nodes" in run_up("xby").stdout
+        # Node "A" crashed long ago. It sorts first, and its host is in the new allocation.
+        (space.path / "contacts/A").write_text((space.path / "contacts/a").read_text())
+        result = run_up("Aby")
+        assert "Ready: 3 nodes" in result.stdout and "no host is left" in result.stderr
         assert sorted(space.list_nodes()) == ["a", "b", "c"]
         check_versions(space.connect(), versions)
         space.run("down", "--discard")
