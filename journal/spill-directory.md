@@ -36,3 +36,15 @@ dropped it, so "any stale log" would have made `up` give up on a healthy space; 
 - **A spill error moves no votes,** and a stall lets spilled replicas leave RAM. On a local disk both rules protect data by using other nodes. Here every node has the fault at once.
 - **Spill is not paced.** The pacer protects log syncs on the same device, and takes a high latency for a rate limit.
 - **No periodic save.** It would shorten what a power loss takes, but the unspilled replicas are gone anyway, and checkpoints cover both.
+
+## Names on new hosts
+
+The first version gave the new hosts the free names in alphabetical order. An independent test found that a node which had died, or was drained, then took a host from its
+replacement, whose data stayed absent without a warning. The nodes that started or exited last now come first.
+
+## Results
+
+[The figures](../docs/performance.md#spill) meet the targets for refusals and the rate at 99% of the filesystem's limit, and for the p99 only with headroom. The slow puts at 99% were not traced.
+The likely cause is that the filesystem falls behind until arenas are full, so that puts go straight to it.
+
+The first small runs blocked puts for 20 s, which looked like a hang of the filesystem. It was the benchmark: each node had its own memory cgroup, and divided that limit by the node count again.

@@ -94,3 +94,17 @@ Reads had their own 4 MiB in flight beside the 2 MiB of writes, and a sync waits
 
 The drain took 0.7 to 1.0 s before and 0.8 s after. The other load on that disk exceeds any difference, so **the gain is not shown**; only the depth is, by `DiskQueueTest`.
 A put stays within twice the bare sync in both, since it waits for the sync in progress and then for its own.
+
+### Yielding to a running sync
+
+A later prototype had the log threads report each sync. Reads and spill writes of 256 KiB or more did not start meanwhile, for a bounded share of the time, so that constant commits
+could not starve a drain. Three alternating runs at a load average of 120 to 340, with a share of a half:
+
+| During the drain | Without | With |
+| --- | --- | --- |
+| Small put p99, ms | 39, 151, 249 | 206, 56, 193 |
+| Bare sync p99, ms | 33, 84, 99 | 115, 41, 151 |
+| Duration, s | 0.8, 1.5, 1.9 | 2.9, 2.1, 2.3 |
+
+The drain was slower each time and no gain showed, so it was dropped. The comparison on an idle machine failed, because its backlog exceeded the usable capacity. In one run with the logs in RAM (`--spill-dir`),
+the p99 was 6.3 ms before the spill and 7.2 ms during the drain, so the tail is the log's device and not the node.
