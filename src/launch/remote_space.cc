@@ -39,7 +39,7 @@ Status CheckHostsHoldSpace(const SpaceDirectory& space,
       space.path().string(), SummarizeList(previous_names));
 }
 
-// Returns the nodes of a stopped space that should get a host, the latest to start or exit first.
+// Returns the nodes of a stopped space that should get a host: the latest to start or exit.
 // A node that died earlier has been repaired, and its replacement has the data.
 std::vector<std::string> ListMovableNames(const SpaceDirectory& space,
                                           const std::vector<std::string>& names,
@@ -55,8 +55,10 @@ std::vector<std::string> ListMovableNames(const SpaceDirectory& space,
   std::vector<std::string> movable_names;
   for (const auto& [time, name] : names_by_time) movable_names.push_back(name);
   // After a crash every host keeps its node instead, because it may have that node's last logs.
-  if (space.IsMarkedStopped() || 2 * saved_count >= std::min(names.size(), host_count) + 1)
+  if (space.IsMarkedStopped() || 2 * saved_count >= std::min(names.size(), host_count) + 1) {
     movable_names.resize(std::min(names.size(), host_count));
+    std::ranges::sort(movable_names);  // Neighbors in one rack then tend to stay neighbors.
+  }
   return movable_names;
 }
 

@@ -102,3 +102,4 @@ def test_metrics_are_valid_and_a_stalled_scraper_blocks_no_other(shared_cluster)
         assert sum(s.value for s in samples if s.labels.get("le") == "+Inf") == put_count
     (lag,) = families["rostrum_group_lag_bytes"]
     assert (lag.labels, lag.value) == ({"stream": name, "group": "größe"}, 5)
+    shared_cluster.connect().delete_stream(name)
