@@ -10,7 +10,7 @@ except in the stops of diskless hosts (1 s) and some single cases. The drivers w
 | --- | --- | --- |
 | `step.ack()` retired a version that its reader had found lost, if the holder had returned. | Reading the code | [Fixed](../bugs/ack-of-a-step-with-a-returned-version.md) |
 | One damaged byte in a message changed a name, or aborted a node. | The first history with damaged packets | [Fixed](../bugs/damaged-message.md) |
-| With `--spill-dir`, `up` on new hosts started dead nodes instead of their replacements, which had the data. It also left out a node if a host's earlier one had been drained. | Single cases | Open |
+| With `--spill-dir`, `up` on new hosts started dead nodes instead of their replacements, which had the data. It also left out a node if a host's earlier one had been drained. | Single cases | Fixed, and the cases were repeated. `up` warns of a node without a host. |
 | A TCP client with a cut or slow path to one holder waited 0.4 s for each object, so `get_many` timed out. 600 objects took 12 to 15 s. | Single cases | Fixed: 0.8 s. `test_batch_beside_an_unreachable_holder.py` |
 | `fill_value` was truncated or overflowed silently, `ack_ranges` raised Python's own errors, and `checkpoint ""` wrote to the working directory. | Invalid input | Fixed |
 | A step does not arrive again when its lost version returns. | Single cases | Added to the manual. A repeat could reach only some collective readers. |
@@ -30,6 +30,9 @@ Faults were combined: a node or rack failed while another was stalled for 80% of
 | The same, and damaged packets, under AddressSanitizer and UBSan | 2 | 67,342 | 36 |
 | Over 7,000 damaged packets, and failing relays | 3 | 149,663 | 96 |
 | `--spill-dir`: wipes, partitions, signals, drains and stream changes | 1 | 49,065 | 52 |
+
+Three further histories of the first and fourth kinds ran on later builds: 134,068 records, 71 faults and 6,725 damaged packets. So did 18 checkpoints with
+their restores, and 14 stops of diskless hosts under 2,699 puts.
 
 The history checker found no violation in them, and the sanitizers reported nothing. In one, parked tasks filled the driver's small disks, so puts got backpressure.
 The same cause ended an earlier history with a `TIMEOUT_IGNORED`, because the workload reads a future only after its next `put_async`. That one is not counted.
@@ -60,10 +63,18 @@ Verdicts come from reading every removed or changed line, skip and expected fail
 | Three drains and a restore in full spaces have 30 s instead of 4 or 8 | As strict for their bugs, which never finished. A delay of up to 30 s now passes. |
 | `remove_directory` repeats a deletion; one thread for OpenBLAS | Setup only |
 | Two expected failures were removed, and two became strict; a further seed for `SlowRepairTest`; `RepeatedRestoreTest` | Stricter |
-| `FullNodeMovesVersionsOnlyForAPutThatReturns` needs three refusals instead of two; the mutation `rebalance-a-lagging-consumer` | A changed policy, and the same bug on a rewritten line |
+| `FullNodeMovesVersionsOnlyForAPutThatReturns` needs three refusals instead of two; the mutation `rebalance-a-lagging-consumer` | A changed policy, and the same bug on a rewritten line, which was not run again |
+| The recipe program of the lineage scenarios copies a saved output | As strict: it still checks the digest of its inputs, and the checker the bytes. |
+| `RollingRestartTest` no longer gives durable streams 6 KiB objects, and the guarantees count a replica "as it is stored" | Weaker, and accepted as an open bug: `DurableCapacityTest` is a strict expected failure, and the README has a row. One seed in 1,184 still fails at 16 KiB. |
 | The frames in `test_invalid_connections.py` and the unit tests have valid checksums | The tester's own change. They still reach the limit of the length and the decoders. |
 | The guarantees said that only P5 holds after more than `f` failures | Weaker, and restored: the tests apply every rule beyond `f`. |
 | The README dropped its row of stale sequences, which need no failure | Weaker, and restored |
+
+## Consumed logs in elections
+
+A reading of `is_stale` and its uses found no way to lose a committed entry or to elect two leaders. A member with such a log has a new id, so only a recovery election
+counts it, and as an empty disk. The flag ends with its promotion, which a leader without a responsive quorum cannot propose. Without `--spill-dir`, a candidate's own vote is never
+empty, so the new rule for a tally of empty disks never applies.
 
 ## Not checked
 
