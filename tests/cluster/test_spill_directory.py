@@ -6,7 +6,6 @@ import shutil
 import pytest
 
 import rostrum
-from conftest import create_test_directory
 from harness import wait_until
 from local_space import LocalSpace
 from mounts import freeze_filesystem, mount_ext4
@@ -135,8 +134,9 @@ def test_down_fails_unless_the_logs_are_saved(spill_directory, start_diskless_cl
     assert [node.wait_for_exit() == 0 for node in cluster.nodes] == [True, False, True]
 
 
-def test_up_resumes_on_other_hosts(spill_directory):
-    with create_test_directory(on_tmpfs=True) as directory, LocalSpace(directory) as space:
+def test_up_resumes_on_other_hosts(spill_directory, create_cluster):
+    directory = create_cluster(0).directory  # On tmpfs.
+    with LocalSpace(directory) as space:
 
         def run_up(hosts, *options, check=True):
             (directory / "hostfile").write_text("\n".join(hosts))
