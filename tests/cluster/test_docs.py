@@ -17,11 +17,19 @@ ALL_PAGES = [
 
 
 def run_snippets(page, directory):
-    """Run the blocks in order. Consecutive Python blocks form one program."""
+    """Run the blocks in order. Consecutive Python blocks form one program.
+
+    A block that starts with "# File: NAME" is written to that file instead.
+    """
     blocks = CODE_BLOCK.findall((SOURCE_DIRECTORY / page).read_text())
     assert blocks
     start, end = "python - <<'END_OF_PROGRAM'\n", "END_OF_PROGRAM\n"
-    script = "".join(code if language == "sh" else start + code + end for language, code in blocks)
+    script = ""
+    for language, code in blocks:
+        if file_comment := re.match(r"# File: (.+)", code):
+            (directory / file_comment[1]).write_text(code)
+        else:
+            script += code if language == "sh" else start + code + end
     environment = make_environment(directory / "space")
     run_program(
         "bash",
@@ -34,15 +42,29 @@ def run_snippets(page, directory):
     )
 
 
-def test_readme(disk_directory):
+@pytest.mark.parametrize("page", ["README", "docs/tutorial"])
+def test_page_that_starts_a_space(disk_directory, page):
     try:
-        run_snippets("README.md", disk_directory)
+        run_snippets(f"{page}.md", disk_directory)
     finally:
         run_cli("down", "--discard", "--space", disk_directory / "space")
 
 
 @pytest.mark.parametrize(
-    "page", ["cli", "migration", "monitoring", "python", "runs", "steps-and-arrays"]
+    "page",
+    [
+        "cli",
+        "epochs",
+        "migration",
+        "monitoring",
+        "python",
+        "runs",
+        "sizing",
+        "slow-parts",
+        "steps-and-arrays",
+        "task-queues",
+        "whole-step-analysis",
+    ],
 )
 def test_page(start_cluster, page):
     run_snippets(f"docs/{page}.md", start_cluster().directory)
