@@ -48,3 +48,16 @@ replacement, whose data stayed absent without a warning. The nodes that started 
 The likely cause is that the filesystem falls behind until arenas are full, so that puts go straight to it.
 
 The first small runs blocked puts for 20 s, which looked like a hang of the filesystem. It was the benchmark: each node had its own memory cgroup, and divided that limit by the node count again.
+
+## Consumed logs in the consensus simulator
+
+These runs used a patch of the simulator that is not committed. It marks a disk as consumed, and keeps the founder from founding its group again after a commit, as a space's `initialized` file does.
+Without that second part, the power losses had safety failures. They probably came from such a second founding, but were not traced.
+
+| Faults | Seeds | Safety failures | The group did not resume |
+| --- | --- | --- | --- |
+| The usual ones, without the patch | 51,000 | 0 | 0 |
+| Consumed logs within `f` | 51,000 | 0 | 4 |
+| A power loss beyond `f` | 15,000 | 0 | 89%, which is expected without `recover` |
+
+The four groups would need `recover`. In the two that were read, a second disk seems to have been lost before a promoted member had received its own promotion.
