@@ -73,3 +73,20 @@ The same cases on a host with a load average of 400 to 550 took up to 12 s with 
 | 4 saturated pairs of 100 MB | 28.8, 33.6, 34.2 | 1.59, 1.72, 1.75 | 31.8, 35.4, 33.5 | 1.70, 1.82, 1.77 |
 
 The 300 MB hand-off is outside the earlier release's range, and so a regression. The other ranges overlap.
+
+## After the fixes for slow paths, cut paths and stalls
+
+Five alternating runs of 9c1f9fce and of the later code on an idle machine; the worst hand-off in seconds. The changes were measured together. The other cases stayed within their ranges.
+
+| Case | Before | After |
+| --- | --- | --- |
+| Slow paths | 2.21, 2.10, 0.90, 1.77, 1.05 | 0.87, 1.13, 1.24, 0.89, 1.16 |
+| Their first burst | 1.58, 0.88, 0.89, 0.85, 0.84 | 0.97, 1.36, 0.90, 1.75, 3.05 |
+| Cut paths | 0.81, 2.03, 2.05, 0.81, 2.02 | 0.81 to 0.82 |
+| Small packets | 2.02, 1.26, 1.33, 2.10, 2.05 | 1.23 to 1.43 |
+| A slow link | 2.93, 1.36, 1.36, 1.33, 1.24 | 1.18 to 1.74 |
+| A lossy link | 1.54, 1.36, 2.18, 1.24, 1.41 | 1.68, 3.64, 2.25, 1.42, 1.35 |
+| A frozen member | 1.23 to 1.52 | 1.25 to 1.81 |
+| Two zones | 1.37 to 6.52 | 1.71 to 5.37 |
+
+The lossy link and the first burst over slow paths may have become worse. Neither was traced.
