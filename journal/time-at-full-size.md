@@ -9,7 +9,7 @@ How long does a rack's repair take, how many bytes does a stall move, and what s
 ## Answer
 
 **The 90% is level, at 1.1 to 1.6 times the limit's, in every burst from the first, also through a machine's failure. The last is not:** a few producers fall up to 43 s behind, and catch up only when their machine recovers.
-Plain TCP also falls behind on such machines, but to 18 s. A rack's repair still has a long tail, and a stall moved more bytes than in 0.3. No version was lost, and all 80,834 payloads matched their digests.
+Plain TCP also falls behind on such machines, to over 18 s at 300 MB and 9 s at 230. A rack's repair still has a long tail, and a stall moved more bytes than in 0.3. No version was lost, and all 80,834 payloads matched their digests.
 
 ## Method
 
@@ -21,7 +21,7 @@ Ranks end 10 to 23 s after the last burst is due; "later" means not by then.
 
 | Seconds from the due time; ranges are over the bursts | Half | 90% | 99% | Last |
 | --- | ---: | ---: | ---: | ---: |
-| **300 MB.** Limit, 8 bursts | 3.7 to 3.9 | 4.2 to 4.4 | 7.8 to 11.1 | 9.8 to 18.5 |
+| **300 MB.** Limit, 8 bursts | 3.7 to 3.9 | 4.2 to 4.4 | 7.8 to 11.1 | 9.8 to 18.5; one later |
 | Burst 1: acknowledged | 3.9 | 5.5 | 9.7 | 28.2 |
 | Burst 1: delivered (0.3: 7.7, 18.2, 38.1, never) | 3.9 | 5.6 | 9.7 | 28.2 |
 | Burst 1: reduced object at training | 4.9 | 7.4 | 10.9 | 29.9 |
@@ -65,5 +65,5 @@ The median put spent 3.80 s on its replica, 0.04 s each on its reservation and i
 
 ## Wrong guesses
 
-- **That the stolen CPU time explained the tail**, as [on 50 machines](time-on-50-machines-through-faults.md). Plain TCP to eight peers sends 160 to 250 MB/s from a machine that has lost 57%, where Rostrum sent 100 to 130.
+- **That the stolen CPU time explained the tail**, as [on 50 machines](time-on-50-machines-through-faults.md). On one set of 50, plain TCP to eight peers sent 160 to 250 MB/s from machines that had lost 57%, where Rostrum sent 100 to 130. On another, it sent only 100 to 120.
 - **That a stall was solved,** because one machine showed 1.45 bytes per byte. Its figure did not carry over to 200 members.
