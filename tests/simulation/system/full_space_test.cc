@@ -219,9 +219,19 @@ class FullSpaceSimulator {
   TaskGroup worker_tasks_;
 };
 
-TEST(FullSpaceTest, SurvivesTwoFailuresInTurnAndDrains) {
-  ForEachSeed(12, [](uint64_t seed) { FullSpaceSimulator(seed).Run(); });
+// The seeds take over 7 minutes under TSan, so they are partitioned into tests that run in
+// parallel.
+constexpr uint64_t kSeedPartitionCount = 6;
+
+using FullSpaceTest = testing::TestWithParam<uint64_t>;
+
+TEST_P(FullSpaceTest, SurvivesTwoFailuresInTurnAndDrains) {
+  ForEachSeed(12, [](uint64_t seed) {
+    if (seed % kSeedPartitionCount == GetParam()) FullSpaceSimulator(seed).Run();
+  });
 }
+
+INSTANTIATE_TEST_SUITE_P(, FullSpaceTest, testing::Range<uint64_t>(0, kSeedPartitionCount));
 
 }  // namespace
 }  // namespace rostrum::simulation
