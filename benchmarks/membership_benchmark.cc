@@ -29,8 +29,10 @@ class EmptySeedSource final : public SeedSource {
     co_return std::vector<Endpoint>();
   }
   Task<Status> MarkInitialized() override { co_return Status(); }
-  GroupGenerations GetRecordedGenerations() const override { return {}; }
-  Task<Status> RecordGenerations(GroupGenerations /*generations*/) override { co_return Status(); }
+  RaftGroupGenerations GetRecordedGenerations() const override { return {}; }
+  Task<Status> RecordGenerations(RaftGroupGenerations /*generations*/) override {
+    co_return Status();
+  }
   Task<Status> SaveStreamTable(StreamTable /*table*/) override { co_return Status(); }
   Task<Result<StreamTable>> LoadStreamTable() override { co_return StreamTable(); }
 };
@@ -41,7 +43,7 @@ class SingleVoterGroup final : public raft::Group {
   SingleVoterGroup(EventLoop& loop, ControllerState& state) : loop_(loop), state_(state) {}
 
   void Bootstrap() override {}
-  void Refound(std::optional<Bytes> /*first_command*/) override {}
+  void Rebootstrap(std::optional<Bytes> /*first_command*/) override {}
   void SetPlacement(raft::Placement /*placement*/) override {}
   Task<Result<Bytes>> Propose(Bytes command) override {
     co_await Sleep(loop_, 1ms);
@@ -81,8 +83,8 @@ void MeasureSteps(uint32_t node_count, std::optional<uint32_t> shard_count) {
   const NodeId local_node = nodes.front().contact.GetId();
   const SpaceSettings settings{.shard_count = shard_count};
   ControllerState state{*CreateInitialMap(settings, nodes, local_node)};
-  for (const GroupId group : state.map.ListGroups()) {
-    GroupPlacement& placement = state.map.GetPlacement(group);
+  for (const RaftGroupId group : state.map.ListRaftGroups()) {
+    RaftGroupPlacement& placement = state.map.GetPlacement(group);
     for (const NodeId voter : placement.voters) placement.active_voters[voter] = Incarnation{1};
   }
   fmt::print("SIMULATED: {} nodes, {} shards\n", node_count, state.map.shards.size());

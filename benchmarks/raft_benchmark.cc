@@ -47,7 +47,7 @@ struct Voter {
   std::unique_ptr<Storage> storage = *OpenFileStorage(rpc.loop(), directory.path());
   std::unique_ptr<Host> host = Host::Create(rpc, *storage, {});
   EmptyStateMachine state_machine;
-  std::unique_ptr<Group> group = host->OpenGroup(GroupId{0}, state_machine);
+  std::unique_ptr<Group> group = host->OpenGroup(RaftGroupId{0}, state_machine);
   TaskGroup tasks;
 };
 

@@ -82,7 +82,7 @@ bool IsProtected(SimulatedSpace& space, const SimulatedHost& observer) {
   const ClusterView& view = observer.process->node->view();
   Rpc& rpc = space.network().GetRpc(observer.id, Plane::kData);
   for (uint32_t index = 0; index < view.map().shards.size(); ++index) {
-    const ShardStatusRequest request{GroupId{index}, view.map().epoch};
+    const ShardStatusRequest request{RaftGroupId{index}, view.map().epoch};
     Result<ShardStatus> status = space.loop().RunTask(rpc.Call(
         view.FindLeader(request.shard).value(), request, space.loop().MakeDeadline(seconds(1))));
     if (!status.ok() || status->streams["snapshot"].under_protected_count > 0) return false;

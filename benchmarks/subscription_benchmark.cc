@@ -48,7 +48,7 @@ void MeasureRegistration(const Options& options, const std::string& group) {
   ClusterView view(**loop, kNode, {});
   view.Update({.map = map});
   const BacklogEventSource source(*map);
-  SubscriberTable table(**loop, view, source, GroupId{});
+  SubscriberTable table(**loop, view, source, RaftGroupId{});
 
   Duration total_time{};
   Duration longest_time{};

@@ -78,7 +78,7 @@ class ShardWorkload {
   Duration log_time_{};
 };
 
-void MeasureShard(const Options& options, GroupId shard) {
+void MeasureShard(const Options& options, RaftGroupId shard) {
   ClusterMap map{.epoch = Epoch{1}, .tolerated_failures = 1};
   map.shards.resize(options.shard_count);
   map.streams["snapshot"].options.until_consumed = {"analysis"};
@@ -117,5 +117,5 @@ int main(int argc, char** argv) {
   app.add_option("SHARD", options.shards, "The shards to run");
   CLI11_PARSE(app, argc, argv);
   for (const uint32_t shard : options.shards)
-    rostrum::MeasureShard(options, rostrum::GroupId{shard});
+    rostrum::MeasureShard(options, rostrum::RaftGroupId{shard});
 }

@@ -18,11 +18,11 @@ Paths are relative to `src/`. The numbers refer to the findings below.
 | Cache eviction; removal of files; holes; ballast | `store/{capacity_manager,copy_table,disk_space,file_disk,log_reserve}.cc` | |
 | Rewrites and pack compaction | `store/{store,spiller,copy_verification,pack_compactor}.cc` | 3, 4 |
 | The scan at a start | `store/{recovery,disk_tier,spill_format}.cc` | 5, 18 |
-| Surplus replicas, fences and loss | `directory/state/{replica_policy,replica_tracker,claim_ledger}.cc`, `directory/{drop_sender,repair/loss_detector,cut/cut_table}.cc` | |
+| Surplus replicas, fences and loss | `directory/state/{replica_policy,replica_tracker,claim_table}.cc`, `directory/{drop_sender,repair/loss_detector,cut/cut_table}.cc` | |
 | Retention, stream deletion and name reclamation | `directory/state/{shard_state,retention,stream_sweeper,name_reclamation}.cc`, `cluster/stream_changes.cc`, `node/admin/admin_streams.cc` | 15, 21 |
 | Rollbacks and `keep_steps` | `directory/runs/` | 22 |
 | Regeneration and the release of pins | `directory/lineage/state/lineage_machine.cc`, `directory/lineage/leader/{pin_resolver,regenerator,recipe_monitor}.cc` | 6, 17, 23 |
-| Truncation and erasure of logs and snapshots | `raft/{core,core_founding,log_file,snapshot_file,snapshot_manager,file_storage,file_reclaimer}.cc` | |
+| Truncation and erasure of logs and snapshots | `raft/{core,core_bootstrap,log_file,snapshot_file,snapshot_manager,file_storage,file_reclaimer}.cc` | |
 | `recover` | `node/admin/admin_recovery.cc`, `cluster/recovery_changes.cc`, `directory/shard_opener.cc` | 6, 8, 15, 22 |
 | `down --discard` and a failed `up` | `launch/stop_space.cc`, `protocol/space_directory.cc`, `node/node_process.cc`, `cli/up_command.cc` | 1 |
 | Checkpoint packs; files that `export` and `get` replace | `archive/{checkpoint,checkpoint_directory,archive_file}.cc`, `cli/object_file.cc` | 2, 7, 16 |
@@ -42,7 +42,7 @@ Paths are relative to `src/`. The numbers refer to the findings below.
 | `run`, `worker` | `launch/run/`, `launch/process.cc`, `cli/worker_command.cc` | 11 |
 | `checkpoint`, `export`, `import`, `up --restore` | `cli/{checkpoint_command,archive_commands}.cc`, `archive/` | 7, 16 |
 | Commands on objects, versions and streams; `status`, `metrics` | `cli/{main,file_commands,version_commands,version_listing,stream_commands,status_commands,metrics_command}.cc` | |
-| A client's exit with pending puts | `client/put/put_ledger.cc` | |
+| A client's exit with pending puts | `client/put/put_table.cc` | |
 
 ## Fixed
 

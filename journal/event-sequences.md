@@ -27,7 +27,7 @@ evicts a quarter, and from then on refuses an unknown source whose origin is not
 
 Evicting the least recently used sources lets one producer with a fast clock raise that bound above every new name.
 Evicting the lowest origins removes a long-lived name that is still in use, for good. The set evicts the lower-origin
-half of the less recently used half. These two were rejected by reasoning; `EvictionSparesActiveAndNewSources` has both
+half of the less recently used half. These two were rejected by reasoning; `EvictionKeepsActiveAndNewSources` has both
 inputs.
 
 What remains: more than 8,192 input names that feed one output name, consumed far from their order of creation, get

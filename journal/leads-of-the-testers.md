@@ -31,7 +31,7 @@ lost data, a wrong answer, a crash or a hang. "Read" means that the code was rea
 | `--min-nodes`; overwritten process records | [saved-min-nodes](bugs/saved-min-nodes.md), [overwritten-process-records](bugs/overwritten-process-records.md) |
 | Idle connections to the exporter | [metrics-beside-idle-connections](bugs/metrics-beside-idle-connections.md) |
 | `mpirun` gets hosts outside its job; hosts without a node | [hosts-without-a-node](bugs/hosts-without-a-node.md) |
-| The founder restarts during `recover` | The command fails after two probes (`AwaitFounding`); see also [founder-crash](bugs/founder-crash.md) |
+| The founder restarts during `recover` | The command fails after two probes (`AwaitBootstrap`); see also [founder-crash](bugs/founder-crash.md) |
 | `checkpoint --stream` deletes other streams | [partial-checkpoint-guard](bugs/partial-checkpoint-guard.md) |
 | Simultaneous imports; an import after `retire_after_step` | [import-reservation](bugs/import-reservation.md) |
 | Imported numbers above 2⁴⁰; a stale start of `latest` after `recover` | [counters-after-recovery](counters-after-recovery.md) |

@@ -20,4 +20,4 @@ puts with a quota after a change of leader.
 
 **A regression of that fix.** An independent tester (a model) showed that no put with a quota committed while log syncs took
 0.9 s. The renewal was resent, the duplicate replaced the token, and the ledger took the first reply. A renewal now has an
-id, and its repetition gets the same token. `QuotaTest.PutCommitsAlthoughSlowLogsMakeTheLedgerRepeatItsRequests` shows it.
+id, and its repetition gets the same token. `QuotaTest.PutCommitsAlthoughSlowLogsMakeTheQuotaTableRepeatItsRequests` shows it.

@@ -7,7 +7,7 @@
 
 **Cause:** A new iteration counted every batch of a `for` statement as trained.
 
-**Fix:** Those batches wait in `SampleLedger`. Only a commit without `batch_count` covers them;
+**Fix:** Those batches wait in `SampleTable`. Only a commit without `batch_count` covers them;
 otherwise they are yielded again. The single uncommitted batch of a loop that commits after each
 step is always yielded again.
 

@@ -10,4 +10,4 @@ enters that generation.
 
 **Cost.** One stored field in commands and snapshots.
 
-**Test.** `test_founder_crash.py`.
+**Test.** `test_bootstrap_voter_crash.py`.

@@ -13,7 +13,7 @@ voters, but evidently not a majority of the controller's, so they kept trying to
 
 That fix only shortened the node's stay. A flush that outlasted the voters by `failure_timeout` still gave the error, with its advice to run `rostrum recover`.
 
-**Cause.** `IsGroupLost` took the voters' silence for a loss, although the signal that stops the calling node may have stopped them too.
+**Cause.** `IsRaftGroupLost` took the voters' silence for a loss, although the signal that stops the calling node may have stopped them too.
 
 **Fix.** An exiting node takes no group for lost. Its calls end as unavailable at their timeouts. The flush itself needs no answer from a shard.
 

@@ -19,7 +19,7 @@ Found by a code review. After a rollback across over 256 uneven integers of reti
 are unknown. That also erased one without a step, which then committed twice. If that one was the last live version, nothing was erased, and the repeats were stale,
 or passed for committed if the integers were evenly spaced. An integer whose step was put out of order had the same faults.
 
-**Fix.** `SurvivingIntegers` has the integers without a step in a history of their own, which no rollback changes. It also has two bounds for what remains unknown.
+**Fix.** `RetainedSequences` has the integers without a step in a history of their own, which no rollback changes. It also has two bounds for what remains unknown.
 Below the first, an erased integer commits only with a step above the rollback's, since it would have survived with any other. Below the second, an integer that could not be erased is
 stale for such a step, instead of passing for committed. Refusing all repeats below the highest integer without a step needs no history, but fails every restart of such a stage.
 
@@ -43,7 +43,7 @@ age. Refusing every integer that may have survived was rejected by reasoning: it
 ## A spared put that retires
 
 An independent tester (a model) suspected this. A rollback spares a put that commits after its call began, but reaches the name's history only at the next put, and knows the spared
-ones from the live versions. One that had retired meanwhile lost its sequence, which then committed twice. Its retirement now applies the rollback first. `SparedPutKeepsItsSequenceAfterItRetires` failed before.
+ones from the live versions. One that had retired meanwhile lost its sequence, which then committed twice. Its retirement now applies the rollback first. `ExemptPutKeepsItsSequenceAfterItRetires` failed before.
 
 That missed a version which retires before the shard has the rollback's record, as under `keep_last`, or after a later `begin_run`. It needed no fault, only a `retire_after_step`
 that times out: under `keep_last=1`, 28 of 60 streams committed a sequence twice.

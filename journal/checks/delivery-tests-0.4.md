@@ -43,7 +43,7 @@ already retired, which only 0.3 accepted again, and that guess could commit a se
 | `test_run_waits_for_starting_holder.py` | The same fault and times, through `rostrum run`, which is what waits now. |
 | `ColdStartWaitsLongerOnlyForHoldersThatHaveNotRejoined` | The resume is now the only grace period, and both versions are checked during it. |
 | `test_copy_of_a_returning_version.py` | The old setup now makes `export` fail with `lost`, as it should. The new one still fails without the fix that it guards. |
-| `ForgottenNumbersAreStale`, `EvictionSparesActiveAndNewSources`, `OldestOfManySourcesCommitsLast` | They run under the rules of 0.3, or lost their expected failure. A model test covers forgetting under the current rules. |
+| `ForgottenNumbersAreStale`, `EvictionKeepsActiveAndNewSources`, `OldestOfManySourcesCommitsLast` | They run under the rules of 0.3, or lost their expected failure. A model test covers forgetting under the current rules. |
 | `AssignmentIsEvenFromTheSecondBurstAndSticky` | Puts of its 300 MB ask for a plan, and those must now be even from the first burst, with the same domain check. Hashed names would fail the two checks that they lack: up to 8 names against 5, and 19 in the producer's domain against 12. |
 | `NewMemberTakesNamesFromOneThatAcknowledgesAfterTheNextVersion`, `MemberDoesNotEndWhileItCouldInheritVersions` | The policy forbids the two repeats, and adds the count. |
 | `put_hedging_test.cc` | It is new in 0.4. Its first limits stand for the one connection that they were written for. With several paths, 16 cases exceed them, by up to the allowance of one chunk per put and one per trial, which is reached exactly. |

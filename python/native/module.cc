@@ -11,7 +11,7 @@
 #include "blocking_call.h"
 #include "buffers.h"
 #include "client/binding_support.h"
-#include "client/put/put_ledger.h"
+#include "client/put/put_table.h"
 #include "conversions.h"
 #include "dlpack_import.h"
 #include "sample_queue_binding.h"
@@ -69,7 +69,7 @@ void StopWorkers(ClientHandle& handle, nb::handle timeout) {
 
 void FinishPutsAtExit() {
   const GilRelease release;
-  client::PutLedger::GetInstance().FinishPuts();
+  client::PutTable::GetInstance().FinishPuts();
 }
 
 void CreateStream(ClientHandle& client, nb::handle stream, const nb::dict& settings,

@@ -56,7 +56,7 @@ nb::tuple PrepareRound(SampleQueue& queue, Handle<Client>& handle, nb::handle sh
     return queue.PrepareRound(
         round_shape, [&](const ListNameStatesRequest& request) -> Result<NameStatePage> {
           client::CallContext context(call);
-          if (request.shard == GroupId{} && request.start_after.empty()) {
+          if (request.shard == RaftGroupId{} && request.start_after.empty()) {
             ROSTRUM_RETURN_IF_ERROR(client::CheckPattern(impl, request.pattern, context));
           }
           return impl.Call(session::ListNameStatesRequest{request}, context);

@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 
 from rostrum import _native
 from rostrum._rank_group import RankGroup
-from rostrum._sample_ledger import SampleKey
+from rostrum._sample_table import SampleKey
 from rostrum.client import Client
 from rostrum.errors import Error, InvalidArgumentError, NotFoundError
 from rostrum.objects import DEFAULT_TIMEOUT, Backlog

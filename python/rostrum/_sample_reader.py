@@ -11,7 +11,7 @@ import numpy as np
 import torch.utils.data
 
 from rostrum._arrays import find_extension_name
-from rostrum._sample_ledger import SampleKey
+from rostrum._sample_table import SampleKey
 from rostrum._training_state import convert_to_tensor
 from rostrum.client import Client
 from rostrum.errors import Error, LostError, NotFoundError, RetiredError

@@ -17,8 +17,8 @@ import torch.utils.data
 
 from rostrum._rank_group import RankGroup, describe_rank_failure
 from rostrum._round_planner import RankReport, RoundPlanner, is_in_backlog
-from rostrum._sample_ledger import SampleKey, SampleLedger
 from rostrum._sample_reader import BatchReader, BatchRequest, LoadedBatch, VersionReader, get_arrays
+from rostrum._sample_table import SampleKey, SampleTable
 from rostrum.client import Client
 from rostrum.errors import Error, InvalidArgumentError
 from rostrum.objects import Object
@@ -109,7 +109,7 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         self._reset_progress()
 
     def __getstate__(self) -> dict[str, Any]:
-        return vars(self) | dict.fromkeys(["_planner", "_ledger", "_fetch_lock"])
+        return vars(self) | dict.fromkeys(["_planner", "_sample_table", "_fetch_lock"])
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         self.__dict__ = state
@@ -175,12 +175,12 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
             checked_ids = [operator.index(batch_id) for batch_id in batch_ids]
         except TypeError as error:
             raise TypeError(f"{error}: {_COMMIT_USAGE}") from error
-        self._ledger.record_commit(checked_ids)
-        self._ledger.flush_acknowledgements(self._planner.acknowledge_samples)
+        self._sample_table.record_commit(checked_ids)
+        self._sample_table.flush_acknowledgements(self._planner.acknowledge_samples)
 
     def _reset_progress(self) -> None:
         self._planner = self._create_planner()
-        self._ledger = SampleLedger(self._window_size)
+        self._sample_table = SampleTable(self._window_size)
         self._fetch_lock = threading.Lock()
         self._random = random.Random(self._seed)
         self._planned_batches = collections.deque[_PlannedBatch]()
@@ -192,17 +192,21 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         """Return whether the epoch can have a batch."""
         if self._planner.is_epoch_empty(options.batch_size):
             return False
-        self._returned_keys += self._ledger.begin_epoch()
+        self._returned_keys += self._sample_table.begin_epoch()
         return True
 
     def _plan_round(self, options: _BatchOptions) -> collections.deque[_PlannedBatch]:
         """Replace the rest of the plan, on all ranks. No batches mean the end of the epoch."""
-        ledger, old_plan, batch_size = self._ledger, self._planned_batches, options.batch_size
+        sample_table, old_plan, batch_size = (
+            self._sample_table,
+            self._planned_batches,
+            options.batch_size,
+        )
         report = RankReport(
             self._returned_keys,
             [key for batch in old_plan for key in batch.get_new_keys()],
-            ledger.take_late_keys(),
-            ledger.has_uncommitted_keys(),
+            sample_table.take_late_keys(),
+            sample_table.has_uncommitted_keys(),
             self._rollback_count,
         )
         self._planned_batches = plan = collections.deque[_PlannedBatch]()
@@ -215,18 +219,18 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
                 plan.append(_PlannedBatch(keys, is_replay=True))
 
         if due_replays := list(itertools.takewhile(lambda batch: batch.is_replay, old_plan)):
-            plan_replays(ledger.copy_window(), len(due_replays))
+            plan_replays(sample_table.copy_window(), len(due_replays))
             return plan
         share = self._planner.wait_for_round(batch_size, options.shuffle, options.idle_timeout)
         if self._rollback_count is None:
             self._rollback_count = share.initial_rollback_count
         if share.deletion_epoch != self._deletion_epoch:
             self._deletion_epoch = share.deletion_epoch
-            ledger.discard_keys(lambda key: key[2] < share.deletion_epoch)
-        ledger.set_stream_ended(share.has_stream_ended)
+            sample_table.discard_keys(lambda key: key[2] < share.deletion_epoch)
+        sample_table.set_stream_ended(share.has_stream_ended)
         if share.has_stream_ended:
-            ledger.flush_acknowledgements(self._planner.acknowledge_samples)
-        window = ledger.copy_window()
+            sample_table.flush_acknowledgements(self._planner.acknowledge_samples)
+        window = sample_table.copy_window()
         for start in range(0, len(share.keys), batch_size):
             plan.append(_PlannedBatch(share.keys[start : start + batch_size]))
             window.extend(plan[-1].keys)
@@ -240,7 +244,7 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         seeds = options.worker_seed, self._ranks.get_rank()
         return [
             BatchRequest(batch.keys, hash((*seeds, index)) % 2**63)
-            for index, batch in enumerate(plan, self._ledger.batch_count)
+            for index, batch in enumerate(plan, self._sample_table.batch_count)
         ]
 
     def _load_round(
@@ -251,7 +255,7 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
             try:
                 batch, lost_indexes, omitted_indexes = next(loaded_batches)
                 outcome = _LoadOutcome.EMPTY if batch is None else _LoadOutcome.LOADED
-                if self._handle_rollback() or self._ledger.has_late_keys():
+                if self._handle_rollback() or self._sample_table.has_late_keys():
                     outcome = _LoadOutcome.OBSOLETE_PLAN
             except Exception as error:
                 self._ranks.gather_values(describe_rank_failure(error))
@@ -272,14 +276,18 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
                     return  # The next round divides them again.
             plan.popleft()
             if is_yielded:
-                yield self._ledger.record_batch(new_keys), batch
+                yield self._sample_table.record_batch(new_keys), batch
 
     def _skip_keys(
         self, keys: list[SampleKey], lost_indexes: list[int], omitted_indexes: list[int]
     ) -> list[SampleKey]:
         """Return the keys at the other indexes."""
-        self._ledger.record_skipped_keys((keys[index] for index in lost_indexes), are_lost=True)
-        self._ledger.record_skipped_keys((keys[index] for index in omitted_indexes), are_lost=False)
+        self._sample_table.record_skipped_keys(
+            (keys[index] for index in lost_indexes), are_lost=True
+        )
+        self._sample_table.record_skipped_keys(
+            (keys[index] for index in omitted_indexes), are_lost=False
+        )
         skipped_indexes = {*lost_indexes, *omitted_indexes}
         return [key for index, key in enumerate(keys) if index not in skipped_indexes]
 
@@ -303,7 +311,7 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         if rollback_count == self._rollback_count:
             return False
         backlog = self._planner.list_backlog()
-        self._ledger.discard_keys(lambda key: not is_in_backlog(key, backlog))
+        self._sample_table.discard_keys(lambda key: not is_in_backlog(key, backlog))
         self._rollback_count = rollback_count
         return True
 

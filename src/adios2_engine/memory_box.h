@@ -33,9 +33,9 @@ struct MemoryBox {
   // The result points to this object and to its arguments.
   rostrum_array Describe(const char* name, const char* dtype) const;
 
-  // Calls `function` with the address and the element count of each contiguous run.
+  // Calls `function` with the address and the element count of each contiguous row.
   template <typename Function>
-  void VisitRuns(const Function& function) const {
+  void VisitRows(const Function& function) const {
     if (CountBytes() == 0) return;
     size_t outer_axis_count = count.size();
     size_t length = 1;
@@ -44,15 +44,15 @@ struct MemoryBox {
       length *= count[--outer_axis_count];
     }
     adios2::Dims index(outer_axis_count);
-    for (char* run = data;;) {
-      function(run, length);
+    for (char* row = data;;) {
+      function(row, length);
       size_t axis = outer_axis_count;
       for (; axis > 0 && ++index[axis - 1] == count[axis - 1]; --axis) {
         index[axis - 1] = 0;
-        run -= strides[axis - 1] * (count[axis - 1] - 1);
+        row -= strides[axis - 1] * (count[axis - 1] - 1);
       }
       if (axis == 0) return;
-      run += strides[axis - 1];
+      row += strides[axis - 1];
     }
   }
 

@@ -23,8 +23,8 @@ void ComputeMinMax(const MemoryBox& memory, BlockRecord& block) {
   std::array<T, kLaneCount> maxima;
   minima.fill(std::numeric_limits<T>::max());
   maxima.fill(std::numeric_limits<T>::lowest());
-  memory.VisitRuns([&](const char* run, size_t length) {
-    const auto* elements = reinterpret_cast<const T*>(run);
+  memory.VisitRows([&](const char* row, size_t length) {
+    const auto* elements = reinterpret_cast<const T*>(row);
     for (size_t first = 0; first < length; first += kLaneCount) {
       const size_t lane_count = std::min(kLaneCount, length - first);
       for (size_t lane = 0; lane < lane_count; ++lane) {
@@ -159,8 +159,8 @@ MemoryBox StepWriter::AllocateBuffer(size_t element_size, const adios2::Dims& co
 void StepWriter::CopyBlock(PendingBlock& block) {
   const MemoryBox copy = AllocateBuffer(block.memory.element_size, block.memory.count);
   char* destination = copy.data;
-  block.memory.VisitRuns([&](const char* run, size_t length) {
-    destination = std::copy_n(run, length * copy.element_size, destination);
+  block.memory.VisitRows([&](const char* row, size_t length) {
+    destination = std::copy_n(row, length * copy.element_size, destination);
   });
   block.memory = copy;
   block.is_borrowed = false;

@@ -68,7 +68,7 @@ class CheckpointWriter : public CutSink {
     return CopyObjects(client, streams, ListReusableObjects(directory_, *manifest), progress);
   }
 
-  Status CheckShard(GroupId shard, const ShardState& state) override {
+  Status CheckShard(RaftGroupId shard, const ShardState& state) override {
     generation_ = std::max(generation_, state.recovery().header().generation);
     const Result<bool> must_keep_files = guard_.CheckShard(shard, state);
     must_keep_previous_ |= must_keep_files.ok() && *must_keep_files;

@@ -16,8 +16,8 @@ namespace rostrum {
 namespace {
 
 // Of the parts without a large object. A client has at most 256 running puts.
-constexpr size_t kMaxGroupPartCount = 256;
-constexpr size_t kMaxGroupThreadCount = 4;
+constexpr size_t kMaxBatchPartCount = 256;
+constexpr size_t kMaxBatchThreadCount = 4;
 constexpr size_t kMaxPendingPutCount = 64;
 constexpr size_t kMaxRequestsPerMessage = 256;
 constexpr size_t kMaxHistoryBytesPerMessage = 4 * kMiB;
@@ -55,7 +55,7 @@ struct NameRestorer {
            GetPreviousVersion(*part.name, part.begin_index) + 1;
   }
 
-  Status RestoreGroup(std::span<const NamePart> parts) const {
+  Status RestoreBatch(std::span<const NamePart> parts) const {
     std::vector<NamePart> remaining(parts.begin(), parts.end());
     // A second put would need capacity that a full space lacks.
     for (NamePart& part : remaining) {
@@ -209,14 +209,14 @@ Status RestoreNameParts(Client& client, std::span<const NamePart> parts, Epoch c
   const auto small_parts = std::ranges::stable_partition(sorted_parts, HasLargeObject);
   ROSTRUM_RETURN_IF_ERROR(RunUntilFirstError(
       parts.size() - small_parts.size(), options.thread_count, [&](size_t index) {
-        return restorer.RestoreGroup({&sorted_parts[index], 1});
+        return restorer.RestoreBatch({&sorted_parts[index], 1});
       }));
-  const size_t group_size = std::clamp<size_t>(
-      DivideRoundingUp(small_parts.size(), kMaxGroupThreadCount), 1, kMaxGroupPartCount);
+  const size_t batch_size = std::clamp<size_t>(
+      DivideRoundingUp(small_parts.size(), kMaxBatchThreadCount), 1, kMaxBatchPartCount);
   return RunUntilFirstError(
-      DivideRoundingUp(small_parts.size(), group_size), kMaxGroupThreadCount, [&](size_t index) {
-        const std::span<const NamePart> rest = std::span(small_parts).subspan(index * group_size);
-        return restorer.RestoreGroup(rest.first(std::min(rest.size(), group_size)));
+      DivideRoundingUp(small_parts.size(), batch_size), kMaxBatchThreadCount, [&](size_t index) {
+        const std::span<const NamePart> rest = std::span(small_parts).subspan(index * batch_size);
+        return restorer.RestoreBatch(rest.first(std::min(rest.size(), batch_size)));
       });
 }
 

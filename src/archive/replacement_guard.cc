@@ -92,7 +92,7 @@ Status CheckName(const ReplacementGuard& guard, const ShardState& state, const s
 
 }  // namespace
 
-Result<bool> ReplacementGuard::CheckShard(GroupId shard, const ShardState& state) const {
+Result<bool> ReplacementGuard::CheckShard(RaftGroupId shard, const ShardState& state) const {
   const bool is_ancestry_unknown = !ancestry && previous.log_position == 0;
   bool must_keep_files = false;
   for (const ArchiveManifest& stream : previous.streams) {

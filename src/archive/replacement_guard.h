@@ -17,7 +17,7 @@ uint64_t ComputeLegacyChecksum(const CheckpointManifest& manifest);
 struct ReplacementGuard {
   // Checks the names of `previous` that belong to `shard`. Returns true if its files must be kept,
   // because it is unknown whether release 0.2 restored the space from it.
-  Result<bool> CheckShard(GroupId shard, const ShardState& state) const;
+  Result<bool> CheckShard(RaftGroupId shard, const ShardState& state) const;
   // Fails if this space wrote `previous` after a recovery that its shards, whose highest generation
   // is `generation`, have not applied.
   Status CheckGeneration(RecoveryGeneration generation) const;

@@ -167,9 +167,9 @@ class CutCopier {
     }
     for (ArchiveManifest* stream : streams_with_earlier_steps_)
       stream->runs.has_steps_before_recovery |= WasRecovered(*stream);
-    // With this flag, the new space spares every version of the copy.
+    // With this flag, the new space exempts every version of the copy.
     for (auto& [name, stream] : contents_.streams)
-      stream.stream.spares_earlier_versions = streams_with_spared_versions_.contains(&stream);
+      stream.stream.exempts_earlier_versions = streams_with_exempt_versions_.contains(&stream);
     for (const std::string& name : selected_streams_) {
       if (contents_.streams.contains(name)) continue;
       return MakeError(ErrorCode::kNotFound, "stream {:?} has neither names nor settings", name);
@@ -224,7 +224,7 @@ class CutCopier {
       ROSTRUM_RETURN_IF_ERROR(record);
       for (const ReplicaId& replica : record->replicas)
         pending_versions_.back().holders.push_back(replica.node);
-      if (state.retention().IsSpared(id)) streams_with_spared_versions_.insert(&stream);
+      if (state.retention().IsExempt(id)) streams_with_exempt_versions_.insert(&stream);
       if (record->metadata.step) {
         if (row.commit_time < state.recovery_time()) streams_with_earlier_steps_.insert(&stream);
         stream.runs.has_steps_before_recovery |=
@@ -302,7 +302,7 @@ class CutCopier {
   RecoveryGeneration generation_{};  // The highest of the shards.
   // These have a version with a step from before the latest recovery of any group.
   std::set<ArchiveManifest*> streams_with_earlier_steps_;
-  std::set<ArchiveManifest*> streams_with_spared_versions_;
+  std::set<ArchiveManifest*> streams_with_exempt_versions_;
   CutContents contents_;
   std::vector<PendingVersion> pending_versions_;
   bool has_running_import_ = false;

@@ -36,7 +36,7 @@ class CutSink {
   virtual ~CutSink() = default;
 
   // It precedes the objects. An error cancels the copy.
-  virtual Status CheckShard(GroupId /*shard*/, const ShardState& /*state*/) { return {}; }
+  virtual Status CheckShard(RaftGroupId /*shard*/, const ShardState& /*state*/) { return {}; }
   // Likewise, for each stream whose import has stopped before its end.
   virtual Status CheckInterruptedImport(const std::string& stream) = 0;
   // Stores `versions`, about in order. `holders` has an entry for each. Fails with kRetired as

@@ -305,7 +305,7 @@ class StreamRestorer {
     if (stream.HasSettings()) {
       const StreamEntry& entry = stream.stream;
       const session::StreamRestoration restoration{
-          MakeForcedUpdate(entry.options), entry.spares_earlier_versions,
+          MakeForcedUpdate(entry.options), entry.exempts_earlier_versions,
           entry.source_tolerated_failures ? entry.source_tolerated_failures
                                           : stream.space_tolerated_failures};
       ROSTRUM_RETURN_IF_ERROR(
@@ -350,7 +350,7 @@ class StreamRestorer {
     // The home shard is the last, because it then starts to send the record to the others.
     const size_t home_index = ToInteger(map_.GetShard(stream.stream_name));
     for (size_t offset = 1; offset <= map_.shards.size(); ++offset) {
-      request.shard = static_cast<GroupId>((home_index + offset) % map_.shards.size());
+      request.shard = static_cast<RaftGroupId>((home_index + offset) % map_.shards.size());
       request.history.value().pending_steps = pending_steps[ToInteger(request.shard)];
       ROSTRUM_RETURN_IF_ERROR(SendRuns(request));
     }
@@ -408,7 +408,7 @@ Status RestoreDeletedRuns(Client& client, const std::map<std::string, RunId>& la
   ROSTRUM_RETURN_IF_ERROR(clocks);
   return RunUntilFirstError(clocks->size(), options.thread_count, [&](size_t index) -> Status {
     for (const auto& [stream, run] : last_deleted_runs) {
-      const RestoreRunsRequest request{.shard = static_cast<GroupId>(index),
+      const RestoreRunsRequest request{.shard = static_cast<RaftGroupId>(index),
                                        .stream = stream,
                                        .call_epoch = (*clocks)[index].applied_epoch,
                                        .last_deleted_run = run};

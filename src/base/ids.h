@@ -23,7 +23,7 @@ enum class DomainId : uint64_t {};
 // The version of the cluster map.
 enum class Epoch : uint64_t {};
 // A consensus group. Directory shards are numbered from 0.
-enum class GroupId : uint32_t {};
+enum class RaftGroupId : uint32_t {};
 // Random, and new in every client process.
 enum class ClientId : uint64_t {};
 // Random. A subscription keeps it through client failover.
@@ -31,7 +31,7 @@ enum class SubscriptionId : uint64_t {};
 // One session's reference to arena memory.
 enum class PinId : uint64_t {};
 
-inline constexpr GroupId kControllerGroup{0xffff};
+inline constexpr RaftGroupId kControllerGroup{0xffff};
 
 template <typename Id>
 constexpr std::underlying_type_t<Id> ToInteger(Id id) {

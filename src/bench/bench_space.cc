@@ -125,7 +125,7 @@ std::vector<NodeContact> ListUpNodes(const SpaceStatus& status) {
 }
 
 bool LeadsShard(const SpaceStatus& status, const std::string& node) {
-  return std::ranges::count(status.shards, node, &GroupSummary::leader) > 0;
+  return std::ranges::count(status.shards, node, &RaftGroupSummary::leader) > 0;
 }
 
 }  // namespace rostrum

@@ -57,7 +57,7 @@ StatusSample StatusSampler::SummarizeStatus(const SpaceStatus& status) {
     if (usage.disk_written_bytes > 0) sample.node_written_bytes[name] = usage.disk_written_bytes;
     if (usage.disk_read_bytes > 0) sample.node_read_bytes[name] = usage.disk_read_bytes;
   }
-  for (const GroupSummary& shard : status.shards) sample.shard_leaders.push_back(shard.leader);
+  for (const RaftGroupSummary& shard : status.shards) sample.shard_leaders.push_back(shard.leader);
   for (const auto& [name, stream] : status.streams) {
     sample.live_count += stream.live.version_count;
     sample.under_protected_count += stream.under_protected_count;

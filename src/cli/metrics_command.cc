@@ -126,7 +126,7 @@ std::string FormatMetrics(const Result<SpaceStatus>& status) {
   metrics.AddSample("up", "1 if the space answered", status.ok());
   if (!status.ok()) return metrics.FormatText();
   metrics.AddSample("problems", "Problems that `rostrum status` lists", status->problems.size());
-  const auto unavailable_count = std::ranges::count(status->shards, "", &GroupSummary::leader);
+  const auto unavailable_count = std::ranges::count(status->shards, "", &RaftGroupSummary::leader);
   metrics.AddSample("unavailable_shards", "Directory shards without a leader", unavailable_count);
   for (const NodeStatus& node : status->nodes) AddNodeMetrics(node, metrics);
   // Sums that lack a shard would look like the progress of consumers.

@@ -45,12 +45,12 @@ std::vector<std::string> GetNodeNames(const SpaceDirectory& space,
 }
 
 void PrintPlan(const SpaceDirectory& space, const RecoveryPlan& plan) {
-  for (const LostGroup& lost : plan.lost_groups) {
-    fmt::print("Lost: {}; missing voters: {}; {}\n", DescribeGroup(lost.group),
+  for (const LostRaftGroup& lost : plan.lost_groups) {
+    fmt::print("Lost: {}; missing voters: {}; {}\n", DescribeRaftGroup(lost.group),
                GetNodeNames(space, lost.missing_voters),
                lost.entry_count == 0 ? "no log survives"
                                      : fmt::format("node {:?} has the newest log, of {} entries",
-                                                   lost.founder, lost.entry_count));
+                                                   lost.bootstrap_voter, lost.entry_count));
   }
   if (plan.may_undo_stream_changes) {
     fmt::print(
@@ -101,7 +101,7 @@ Result<RecoveryPlan> AwaitCompletePlan(const SpaceDirectory& space, AdminClient&
     Result<RecoveryPlan> plan = admin.Call(session::PlanRecoveryRequest{timeout});
     ROSTRUM_RETURN_IF_ERROR(plan);
     std::set<NodeId> silent_voters;
-    for (const LostGroup& lost : plan->lost_groups) {
+    for (const LostRaftGroup& lost : plan->lost_groups) {
       for (const NodeId voter : lost.missing_voters) {
         if (!plan->inspected_nodes.contains(voter)) silent_voters.insert(voter);
       }
@@ -145,12 +145,13 @@ Status RunRecover(const Arguments& arguments) {
   }
   const auto generation = space->ReserveRecoveryGeneration(plan->last_generation);
   ROSTRUM_RETURN_IF_ERROR(generation);
-  std::set<GroupId> accepted_groups;
-  for (const LostGroup& lost : plan->lost_groups) accepted_groups.insert(lost.group);
+  std::set<RaftGroupId> accepted_groups;
+  for (const LostRaftGroup& lost : plan->lost_groups) accepted_groups.insert(lost.group);
   const auto groups =
       (*admin)->Call(session::RecoverRequest{*generation, timeout, accepted_groups});
   ROSTRUM_RETURN_IF_ERROR(groups);
-  for (const LostGroup& lost : *groups) fmt::print("Recovered: {}\n", DescribeGroup(lost.group));
+  for (const LostRaftGroup& lost : *groups)
+    fmt::print("Recovered: {}\n", DescribeRaftGroup(lost.group));
   return {};
 }
 

@@ -37,7 +37,7 @@ Json ConvertNode(const NodeStatus& node) {
           {"disk_error", usage.disk_error}};
 }
 
-Json ConvertGroup(const GroupSummary& group) {
+Json ConvertGroup(const RaftGroupSummary& group) {
   return {{"leader", group.leader.empty() ? Json() : Json(group.leader)}, {"voters", group.voters}};
 }
 
@@ -65,7 +65,7 @@ Json ConvertToJson(const SpaceStatus& status) {
   Json nodes = Json::array();
   for (const NodeStatus& node : status.nodes) nodes.push_back(ConvertNode(node));
   Json shards = Json::array();
-  for (const GroupSummary& shard : status.shards) {
+  for (const RaftGroupSummary& shard : status.shards) {
     shards.push_back({{"id", shards.size()}, {"memory_bytes", shard.usage.memory_bytes}});
     shards.back().update(ConvertGroup(shard));
   }

@@ -46,7 +46,7 @@ std::string DescribeNodeStates(const SpaceStatus& status) {
 }
 
 std::string DescribeDirectory(const SpaceStatus& status) {
-  const auto has_leader = [](const GroupSummary& group) { return !group.leader.empty(); };
+  const auto has_leader = [](const RaftGroupSummary& group) { return !group.leader.empty(); };
   return fmt::format(
       "{} of {} shards available; controller {}", std::ranges::count_if(status.shards, has_leader),
       status.shards.size(),

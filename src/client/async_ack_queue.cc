@@ -72,16 +72,16 @@ AckFuture AsyncAckQueue::MakeCompletedFuture() {
 }
 
 Result<AckFuture> AsyncAckQueue::Submit(AckRequest request, CallContext& call) {
-  if (ledger_.IsExiting()) {  // Nothing would wait for the thread.
+  if (put_table_.IsExiting()) {  // Nothing would wait for the thread.
     ROSTRUM_RETURN_IF_ERROR(SendAcknowledgements(*session_, {&request, 1}, call).front());
     return MakeCompletedFuture();
   }
   std::unique_lock lock(mutex_);
-  const Result<bool> has_room = call.WaitUntil(lock, batch_taken_, [this] {
+  const Result<bool> has_capacity = call.WaitUntil(lock, batch_taken_, [this] {
     return !next_batch_ || next_batch_->requests.size() < kMaxAcksPerBatch;
   });
-  ROSTRUM_RETURN_IF_ERROR(has_room);
-  if (!*has_room) {
+  ROSTRUM_RETURN_IF_ERROR(has_capacity);
+  if (!*has_capacity) {
     return MakeError(ErrorCode::kUnavailable,
                      "{} earlier acknowledgements were still queued at the timeout",
                      kMaxAcksPerBatch);
@@ -95,7 +95,7 @@ Result<AckFuture> AsyncAckQueue::Submit(AckRequest request, CallContext& call) {
     last_batch_ = next_batch_ = std::make_shared<Batch>();
     batch_added_.notify_one();
   }
-  ledger_.RecordStart(call.deadline());
+  put_table_.RecordStart(call.deadline());
   next_batch_->deadline = std::max(next_batch_->deadline, call.deadline());
   next_batch_->requests.push_back(std::move(request));
   return AckFuture(
@@ -131,9 +131,9 @@ void AsyncAckQueue::SendBatch(Batch& batch) {
     const Status status =
         MakeError(statuses[index].code(), "the acknowledgement of version {} of {:?} failed: {}",
                   requests[index].first_version, requests[index].name, statuses[index].message());
-    batch.failures[index] = {status, ledger_.RecordFailure(ledger_owner_, status)};
+    batch.failures[index] = {status, put_table_.RecordFailure(failure_owner_, status)};
   }
-  for (size_t count = 0; count < requests.size(); ++count) ledger_.RecordEnd();
+  for (size_t count = 0; count < requests.size(); ++count) put_table_.RecordEnd();
   const std::lock_guard lock(batch.mutex);
   batch.is_done = true;
   batch.done.notify_all();

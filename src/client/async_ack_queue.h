@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "client/acknowledgements.h"
-#include "client/put/put_ledger.h"
+#include "client/put/put_table.h"
 
 namespace rostrum::client {
 
@@ -15,9 +15,9 @@ class AsyncAckQueue : public std::enable_shared_from_this<AsyncAckQueue> {
  public:
   struct Batch;
 
-  // The PutLedger keeps the failures that no future has returned under `ledger_owner`.
-  AsyncAckQueue(std::shared_ptr<Session> session, const void* ledger_owner)
-      : session_(std::move(session)), ledger_owner_(ledger_owner) {}
+  // The PutTable keeps the failures that no future has returned under `failure_owner`.
+  AsyncAckQueue(std::shared_ptr<Session> session, const void* failure_owner)
+      : session_(std::move(session)), failure_owner_(failure_owner) {}
 
   // Waits only while the next batch is full.
   Result<AckFuture> Submit(AckRequest request, CallContext& call);
@@ -31,8 +31,8 @@ class AsyncAckQueue : public std::enable_shared_from_this<AsyncAckQueue> {
   void SendBatch(Batch& batch);
 
   const std::shared_ptr<Session> session_;
-  const void* const ledger_owner_;
-  PutLedger& ledger_ = PutLedger::GetInstance();
+  const void* const failure_owner_;
+  PutTable& put_table_ = PutTable::GetInstance();
   std::mutex mutex_;
   std::condition_variable batch_added_;
   std::condition_variable batch_taken_;

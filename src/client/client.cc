@@ -58,7 +58,7 @@ Status RemoveAfterEarlierPuts(Client::Impl& impl,
 }
 
 // Prepares the next attempt of a rollback. If no shard has sent an event since `clocks` were read,
-// the rollback keeps their log times, and so still spares the puts that have committed since.
+// the rollback keeps their log times, and so still exempts the puts that have committed since.
 void RenewClocks(std::vector<ShardClock> current_clocks, Duration remaining_call_time,
                  std::vector<ShardClock>& clocks) {
   const bool has_same_holds =
@@ -147,7 +147,7 @@ Status client::StopWorkers(Client& client, const CallOptions& call) {
   Client::Impl& impl = NameStateAccess::GetImpl(client);
   CallContext context(call);
   CallContext put_call =
-      context.WithDeadline(AddTimeout(Clock::now(), PutLedger::GetInstance().GetExitTimeout()));
+      context.WithDeadline(AddTimeout(Clock::now(), PutTable::GetInstance().GetExitTimeout()));
   std::ignore = impl.GetAsyncPuts().WaitForSubmittedPuts(put_call);
   impl.StopWorkers(context);
   return {};

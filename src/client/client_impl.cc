@@ -7,8 +7,8 @@ namespace rostrum {
 Client::Impl::Impl(client::ConnectorOptions options)
     : options_(std::move(options)),
       fork_guard_(mutex_, {.in_child = [this] { client::AbandonInherited(state_); }}) {
-  // The ledger has its own ForkGuard, so GetState must not create it with `mutex_` held.
-  client::PutLedger::GetInstance();
+  // The put table has its own ForkGuard, so GetState must not create it with `mutex_` held.
+  client::PutTable::GetInstance();
 }
 
 Client::Impl::~Impl() {
@@ -16,7 +16,7 @@ Client::Impl::~Impl() {
   if (!state_) return;
   client::CallScope scope;  // A destructor cannot be unwound.
   scope.Enter();
-  client::CallContext put_call({.timeout = client::PutLedger::GetInstance().GetExitTimeout()});
+  client::CallContext put_call({.timeout = client::PutTable::GetInstance().GetExitTimeout()});
   std::ignore = GetAsyncPuts().WaitForSubmittedPuts(put_call);
   std::ignore = GetAsyncAcks().WaitForSubmittedAcks(put_call);
   client::CallContext call({.timeout = kNoTimeout});

@@ -93,7 +93,7 @@ class VersionIterator::Impl {
     return pages;
   }
 
-  void AddPage(GroupId shard, VersionPage<VersionInfo>& page) {
+  void AddPage(RaftGroupId shard, VersionPage<VersionInfo>& page) {
     ShardScan& scan = shards_[shard];
     std::merge(std::move_iterator(page.live_versions.begin()),
                std::move_iterator(page.live_versions.end()),
@@ -132,7 +132,7 @@ class VersionIterator::Impl {
   std::mutex mutex_;
   bool has_begun_ = false;
   uint64_t round_number_ = 0;
-  std::map<GroupId, ShardScan> shards_;  // Those with further versions.
+  std::map<RaftGroupId, ShardScan> shards_;  // Those with further versions.
   client::ForkGuard fork_guard_{mutex_, {}};
 };
 
@@ -149,11 +149,11 @@ Result<VersionIterator> Client::ListVersions(std::string_view pattern) {
 
 Result<uint64_t> client::RetireMatchingVersions(Client::Impl& client, std::string_view pattern,
                                                 CallContext& call) {
-  // The clocks bind each request to this call, so one that a frozen node sends late spares the
+  // The clocks bind each request to this call, so one that a frozen node sends late exempts the
   // versions that committed afterwards.
   const auto clocks = client.Call(session::BeginScanRequest{std::string(pattern)}, call);
   ROSTRUM_RETURN_IF_ERROR(clocks);
-  const std::vector<std::pair<GroupId, ShardClock>> shards(clocks->begin(), clocks->end());
+  const std::vector<std::pair<RaftGroupId, ShardClock>> shards(clocks->begin(), clocks->end());
   std::atomic<uint64_t> retired_count = 0;
   const auto retire_in_shard = [&](uint32_t index, CallContext& shard_call) -> Status {
     RetireMatchingRequest request{shards[index].first, std::string(pattern),

@@ -18,7 +18,7 @@ struct ClusterSnapshot {
   std::shared_ptr<const ClusterMap> map = std::make_shared<ClusterMap>();
   Incarnation local_incarnation{};  // If it is not 0, it is live in `map`.
   boost::container::flat_set<NodeId> suspects;
-  boost::container::flat_map<GroupId, NodeId> leaders;
+  boost::container::flat_map<RaftGroupId, NodeId> leaders;
   bool is_isolated = false;  // This node cannot reach most of the nodes that it probes.
   // The suspects that have been silent for long enough to be declared dead.
   boost::container::flat_set<NodeId> expired_suspects;
@@ -77,7 +77,7 @@ class ClusterView {
   }
 
   // Returns the most recently announced leader.
-  std::optional<NodeId> FindLeader(GroupId group) const {
+  std::optional<NodeId> FindLeader(RaftGroupId group) const {
     const auto entry = snapshot_.leaders.find(group);
     return entry == snapshot_.leaders.end() ? std::nullopt : std::optional(entry->second);
   }

@@ -21,13 +21,13 @@ constexpr int kMaxRecoveredStallRatio = 2;  // Between a node and most of its ne
 // Self-tests add to the load of hosts that are all busy.
 constexpr int kBusyRetestFactor = 4;
 
-bool VotesInAnyGroup(const ClusterMap& map, NodeId node) {
-  return std::ranges::any_of(map.ListGroups(), [&](GroupId group) {
+bool VotesInAnyRaftGroup(const ClusterMap& map, NodeId node) {
+  return std::ranges::any_of(map.ListRaftGroups(), [&](RaftGroupId group) {
     return std::ranges::count(map.GetPlacement(group).voters, node) > 0;
   });
 }
 
-bool LeadsAnyGroup(const ClusterView& view) {
+bool LeadsAnyRaftGroup(const ClusterView& view) {
   return std::ranges::any_of(view.snapshot().leaders,
                              [&](const auto& entry) { return entry.second == view.local_node(); });
 }
@@ -62,7 +62,7 @@ ConditionMonitor::ConditionMonitor(Rpc& rpc, const ClusterView& view,
 
 void ConditionMonitor::RecordTick(Duration delay) {
   delay = std::max(delay, std::exchange(sample_delay_, {}));
-  if (sampler_.GetTaskCount() == 0 && LeadsAnyGroup(view_)) sampler_.Spawn(SampleTimerDelay());
+  if (sampler_.GetTaskCount() == 0 && LeadsAnyRaftGroup(view_)) sampler_.Spawn(SampleTimerDelay());
   stalled_ticks_ =
       (stalled_ticks_ << 1 | (delay >= tunables_.min_stall_time ? 1 : 0)) & kRecentTickMask;
   if (std::popcount(stalled_ticks_) >= kMinStalledTickCount && self_test_.GetTaskCount() == 0 &&
@@ -123,7 +123,7 @@ NodeCondition ConditionMonitor::GetCondition() const {
 // Each change is flooded to every node, and most nodes run ranks.
 NodeCondition ConditionMonitor::GetAnnouncedCondition() const {
   const NodeCondition condition = GetCondition();
-  return condition == degradation_ || VotesInAnyGroup(view_.map(), view_.local_node())
+  return condition == degradation_ || VotesInAnyRaftGroup(view_.map(), view_.local_node())
              ? condition
              : degradation_;
 }

@@ -20,7 +20,7 @@ struct MapChangeReply {
   std::optional<uint64_t> retry_change_count;  // As in session::ChangeStreamReply.
 };
 
-// Gives a voter of the new controller the first map. The first voter founds the group.
+// Gives a voter of the new controller the first map. The first voter bootstraps the group.
 struct BootstrapRequest {
   static constexpr MessageType kType{Plane::kConsensus, "controller.Bootstrap"};
   using Reply = EmptyReply;
@@ -53,8 +53,8 @@ struct StreamChangeRequest {
   std::string stream;
   session::StreamChange change;
   uint64_t known_change_count = 0;
-  Epoch applied_epoch{};                 // Every shard has applied this map.
-  bool spares_earlier_versions = false;  // For a creation. See StreamEntry.
+  Epoch applied_epoch{};                  // Every shard has applied this map.
+  bool exempts_earlier_versions = false;  // For a creation. See StreamEntry.
 };
 
 // With kDraining, starts a drain. With kDead, ends it, after the process has stopped.

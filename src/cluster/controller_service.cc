@@ -51,9 +51,10 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     handlers_.Register(this, &ControllerServiceImpl::HandleSetStopping);
     handlers_.Register(this, &ControllerServiceImpl::HandleStatus);
     handlers_.Register(this, &ControllerServiceImpl::HandleInspectNode);
-    handlers_.Register(this, &ControllerServiceImpl::HandleRefound);
+    handlers_.Register(this, &ControllerServiceImpl::HandleRebootstrap);
     handlers_.Register(this, &ControllerServiceImpl::HandleRecoveryChange<FenceShardsRequest>);
-    handlers_.Register(this, &ControllerServiceImpl::HandleRecoveryChange<AssignFoundersRequest>);
+    handlers_.Register(this,
+                       &ControllerServiceImpl::HandleRecoveryChange<AssignBootstrapVotersRequest>);
     handlers_.Register(this,
                        &ControllerServiceImpl::HandleRecoveryChange<DiscardUnknownCopiesRequest>);
     tasks_.Spawn(FollowPlacement());
@@ -109,7 +110,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
     writer_ = std::make_unique<MapWriter>(rpc_, view_, *group_, state_);
     const MapWriter::Change first_change = [this, is_cold_start, term](ClusterMap& map) {
       if (state_.map.epoch < initial_map_.epoch) map = initial_map_;
-      if (const std::optional<FoundingInputs>& inputs = state_.founding_inputs) {
+      if (const std::optional<BootstrapInputs>& inputs = state_.bootstrap_inputs) {
         if (state_.map.epoch < inputs->map.epoch) map = inputs->map;
         if (std::max(state_.map.epoch, inputs->map.epoch) < inputs->stream_table.epoch) {
           map.streams = inputs->stream_table.streams;
@@ -118,7 +119,7 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
         if (MayLackStreamChanges(map, inputs->stream_evidence)) HoldRetirement(map);
       }
       if (GetRecoveryGeneration(term) > map.controller.generation) {
-        RefoundController(map, GetRecoveryGeneration(term), rpc_.local_node());
+        RebootstrapController(map, GetRecoveryGeneration(term), rpc_.local_node());
       }
       map.feature_level = std::max(map.feature_level, kFeatureLevel);
       if (is_cold_start) {
@@ -172,15 +173,16 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
                           host_.SummarizeMembers()};
   }
 
-  Result<EmptyReply> HandleRefound(RefoundControllerRequest request) {
+  Result<EmptyReply> HandleRebootstrap(RebootstrapControllerRequest request) {
     if (request.generation <= generation_) return EmptyReply{};
-    // They precede the new configuration in the log, so a founder that restarts still has them.
+    // They precede the new configuration in the log, so a bootstrap voter that restarts still has
+    // them.
     Bytes first_command = Encode(ControllerCommand{
-        .founding_inputs = FoundingInputs{request.generation, request.map, request.stream_table,
-                                          request.stream_evidence}});
-    RefoundController(request.map, request.generation, rpc_.local_node());
+        .bootstrap_inputs = BootstrapInputs{request.generation, request.map, request.stream_table,
+                                            request.stream_evidence}});
+    RebootstrapController(request.map, request.generation, rpc_.local_node());
     SetPlacement({.map = std::make_shared<ClusterMap>(std::move(request.map))});
-    group_->Refound(std::move(first_command));
+    group_->Rebootstrap(std::move(first_command));
     return EmptyReply{};
   }
 

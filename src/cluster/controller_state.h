@@ -19,8 +19,9 @@ struct RequestOutcome {
   std::string stream;
 };
 
-// What `rostrum recover` has found outside the founder's log. See RefoundControllerRequest.
-struct FoundingInputs {
+// What `rostrum recover` has found outside the bootstrap voter's log. See
+// RebootstrapControllerRequest.
+struct BootstrapInputs {
   RecoveryGeneration generation{};
   ClusterMap map;
   StreamTable stream_table;
@@ -33,7 +34,7 @@ struct ControllerCommand {
   MapDelta delta;
   std::vector<RequestOutcome> outcomes;
   // Set, instead of the other fields, in the first command of a recovery's generation.
-  std::optional<FoundingInputs> founding_inputs;
+  std::optional<BootstrapInputs> bootstrap_inputs;
 };
 
 struct ControllerState {
@@ -41,9 +42,9 @@ struct ControllerState {
   static constexpr size_t kMaxOutcomeCount = 16384;
 
   ClusterMap map;
-  std::deque<RequestOutcome> outcomes;            // Of the latest stream changes, oldest first.
-  uint64_t change_count = 0;                      // Of all stream changes that have had an outcome.
-  std::optional<FoundingInputs> founding_inputs;  // Until the map enters their generation.
+  std::deque<RequestOutcome> outcomes;  // Of the latest stream changes, oldest first.
+  uint64_t change_count = 0;            // Of all stream changes that have had an outcome.
+  std::optional<BootstrapInputs> bootstrap_inputs;  // Until the map enters their generation.
 
   // True if `stream` may have had a change beyond the first `known_change_count`.
   bool HasLaterChange(const std::string& stream, uint64_t known_change_count) const {
@@ -55,13 +56,13 @@ struct ControllerState {
 
   // Returns false, without a change, if `command` is not based on the current epoch.
   bool ApplyCommand(const ControllerCommand& command) {
-    if (command.founding_inputs) {
-      MergeFoundingInputs(*command.founding_inputs);
+    if (command.bootstrap_inputs) {
+      MergeBootstrapInputs(*command.bootstrap_inputs);
       return true;
     }
     if (!ApplyMapDelta(map, command.delta)) return false;
-    if (founding_inputs && map.controller.generation >= founding_inputs->generation)
-      founding_inputs.reset();
+    if (bootstrap_inputs && map.controller.generation >= bootstrap_inputs->generation)
+      bootstrap_inputs.reset();
     outcomes.insert(outcomes.end(), command.outcomes.begin(), command.outcomes.end());
     change_count += command.outcomes.size();
     while (outcomes.size() > kMaxOutcomeCount) outcomes.pop_front();
@@ -69,8 +70,8 @@ struct ControllerState {
   }
 
   // An interrupted recovery may have found newer inputs than the one that repeats it.
-  void MergeFoundingInputs(const FoundingInputs& inputs) {
-    FoundingInputs& merged = founding_inputs ? *founding_inputs : founding_inputs.emplace();
+  void MergeBootstrapInputs(const BootstrapInputs& inputs) {
+    BootstrapInputs& merged = bootstrap_inputs ? *bootstrap_inputs : bootstrap_inputs.emplace();
     merged.generation = std::max(merged.generation, inputs.generation);
     if (merged.map.epoch < inputs.map.epoch) merged.map = inputs.map;
     if (merged.stream_table.epoch < inputs.stream_table.epoch)

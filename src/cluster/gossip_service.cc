@@ -53,7 +53,7 @@ GossipService::GossipService(Rpc& rpc, ClusterView& view, Discovery& discovery, 
       [this](FetchMapRequest request) { return history_.GetChangesSince(request.base_epoch); });
 }
 
-void GossipService::AnnounceLeader(GroupId group, raft::Term term) {
+void GossipService::AnnounceLeader(RaftGroupId group, raft::Term term) {
   MergeRecords({.leaders = {{group, term, rpc_.local_node()}}}, rpc_.local_node());
 }
 

@@ -24,7 +24,7 @@ class GossipService {
   GossipService(Rpc& rpc, ClusterView& view, Discovery& discovery, Epoch min_epoch,
                 std::function<void(const ClusterSnapshot&)> publish_snapshot);
 
-  void AnnounceLeader(GroupId group, raft::Term term);
+  void AnnounceLeader(RaftGroupId group, raft::Term term);
   // Exchanges state with `node`, and returns whether it answered in time.
   Task<bool> SyncWithNode(NodeId node, Duration timeout);
   // Fetches the map from `node` in the background, if `epoch` is newer than this node's map.

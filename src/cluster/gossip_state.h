@@ -30,7 +30,7 @@ struct SuspicionRecord {
 };
 
 struct LeaderRecord {
-  GroupId group{};
+  RaftGroupId group{};
   raft::Term term{};
   NodeId leader{};
 };
@@ -82,7 +82,7 @@ class GossipState {
   SpaceSettings settings_;
   std::map<NodeId, Suspicion> suspicions_;
   std::set<NodeId> reported_nodes_;  // Those of `suspicions_` that have not refuted.
-  std::map<GroupId, LeaderRecord> leaders_;
+  std::map<RaftGroupId, LeaderRecord> leaders_;
   std::map<NodeId, ConditionRecord> conditions_;
   uint64_t digest_ = 0;
 };

@@ -18,14 +18,14 @@ constexpr int kMinRecruitmentTimeouts = 1;
 constexpr int kMaxRecruitmentTimeouts = 16;
 
 // A replacement adds load and lowers a group's redundancy for a moment, so it waits for any fault.
-std::vector<GroupId> ListGroupsWithoutIdleVoter(const ClusterSnapshot& snapshot,
-                                                const ClusterMap& map) {
+std::vector<RaftGroupId> ListRaftGroupsWithoutIdleVoter(const ClusterSnapshot& snapshot,
+                                                        const ClusterMap& map) {
   if (snapshot.conditions.empty() || map.phase != SpacePhase::kRunning ||
       !snapshot.suspects.empty() || snapshot.is_overloaded)
     return {};
-  std::vector<GroupId> groups = map.ListGroups();
-  std::erase_if(groups, [&](GroupId group) {
-    const GroupPlacement& placement = map.GetPlacement(group);
+  std::vector<RaftGroupId> groups = map.ListRaftGroups();
+  std::erase_if(groups, [&](RaftGroupId group) {
+    const RaftGroupPlacement& placement = map.GetPlacement(group);
     return placement.voters.size() != placement.active_voters.size() ||
            !std::ranges::all_of(placement.voters, [&](NodeId voter) {
              return placement.active_voters.contains(voter) &&
@@ -38,8 +38,8 @@ std::vector<GroupId> ListGroupsWithoutIdleVoter(const ClusterSnapshot& snapshot,
 bool CanBecomeVoter(const ClusterMap& map, NodeId node) {
   const NodeEntry* entry = map.FindNode(node);
   return entry != nullptr && entry->state == NodeState::kUp && entry->voter_fault.empty() &&
-         std::ranges::none_of(map.ListGroups(), [&](GroupId group) {
-           const GroupPlacement& placement = map.GetPlacement(group);
+         std::ranges::none_of(map.ListRaftGroups(), [&](RaftGroupId group) {
+           const RaftGroupPlacement& placement = map.GetPlacement(group);
            return std::ranges::count(placement.voters, node) +
                       std::ranges::count(placement.stalled_learners, node) >
                   0;
@@ -65,7 +65,7 @@ Task<std::vector<NodeId>> SampleIdleNodes(Rpc& rpc, const ClusterView& view) {
 }
 
 // The voters stay spread over at least as many domains.
-void MakePreferredLeader(ClusterMap& map, GroupId group, NodeId node) {
+void MakePreferredLeader(ClusterMap& map, RaftGroupId group, NodeId node) {
   std::vector<NodeId>& voters = map.GetPlacement(group).voters;
   const auto neighbor = std::find_if(voters.rbegin(), voters.rend(), [&](NodeId voter) {
     return map.nodes.at(voter).domain == map.nodes.at(node).domain;
@@ -73,14 +73,14 @@ void MakePreferredLeader(ClusterMap& map, GroupId group, NodeId node) {
   voters.erase(neighbor == voters.rend() ? voters.end() - 1 : neighbor.base() - 1);
   voters.insert(voters.begin(), node);
   Log(LogLevel::kInfo, "moving the leadership of {} to node {:?}, which runs no ranks",
-      DescribeGroup(group), map.GetNodeName(node));
+      DescribeRaftGroup(group), map.GetNodeName(node));
 }
 
 }  // namespace
 
 Task<> RecruitIdleVoters(Rpc& rpc, ClusterView& view, MapWriter& writer) {
   for (int timeout_count = kMinRecruitmentTimeouts;;) {
-    while (ListGroupsWithoutIdleVoter(view.snapshot(), writer.map()).empty())
+    while (ListRaftGroupsWithoutIdleVoter(view.snapshot(), writer.map()).empty())
       co_await view.WaitForChange();
     // The ranks of the other nodes may still be starting.
     co_await Sleep(rpc.loop(), timeout_count * view.settings().failure_timeout);
@@ -90,7 +90,7 @@ Task<> RecruitIdleVoters(Rpc& rpc, ClusterView& view, MapWriter& writer) {
     if (idle_nodes.empty()) continue;
     auto commit = writer.CommitChange([&view, idle_nodes](ClusterMap& map) {
       for (size_t index = 0;
-           const GroupId group : ListGroupsWithoutIdleVoter(view.snapshot(), map)) {
+           const RaftGroupId group : ListRaftGroupsWithoutIdleVoter(view.snapshot(), map)) {
         if (index < idle_nodes.size() && CanBecomeVoter(map, idle_nodes[index]))
           MakePreferredLeader(map, group, idle_nodes[index]);
         ++index;

@@ -8,6 +8,6 @@
 namespace rostrum {
 
 // Tells every node that this node leads `group` in `term`. Called on the consensus plane's loop.
-using LeaderAnnouncer = std::function<void(GroupId group, raft::Term term)>;
+using LeaderAnnouncer = std::function<void(RaftGroupId group, raft::Term term)>;
 
 }  // namespace rostrum

@@ -14,11 +14,11 @@ namespace rostrum {
 
 // P5. A node that is cut off cannot tell a dead voter from one that it does not reach.
 // The signal that stops an exiting node may have stopped the voters too.
-bool IsGroupLost(const ClusterView& view, GroupId group) {
+bool IsRaftGroupLost(const ClusterView& view, RaftGroupId group) {
   if (view.is_exiting()) return false;
   const ClusterSnapshot& snapshot = view.snapshot();
   if (snapshot.is_isolated || snapshot.map->phase != SpacePhase::kRunning) return false;
-  const GroupPlacement& placement = snapshot.map->GetPlacement(group);
+  const RaftGroupPlacement& placement = snapshot.map->GetPlacement(group);
   return placement.has_failed_recovery ||
          snapshot.map->HasLostQuorum(group, [&](NodeId node, Incarnation /*incarnation*/) {
            return snapshot.map->IsDead(node) || snapshot.expired_suspects.contains(node);
@@ -28,13 +28,13 @@ bool IsGroupLost(const ClusterView& view, GroupId group) {
 namespace {
 
 // Returns the cause and the remedy if too many voters of `group` are silent, and otherwise "".
-std::string DescribeSilentQuorum(const ClusterView& view, GroupId group) {
+std::string DescribeSilentQuorum(const ClusterView& view, RaftGroupId group) {
   std::vector<std::string> names;
   const auto is_silent = [&](NodeId node, Incarnation /*incarnation*/) {
     if (!view.IsResponsive(node)) names.push_back(view.map().GetNodeName(node));
     return !view.IsResponsive(node);
   };
-  if (!view.map().HasGroup(group)) return "";
+  if (!view.map().HasRaftGroup(group)) return "";
   if (view.map().HasLostQuorum(group, is_silent)) {
     std::ranges::sort(names);
     return fmt::format("; its voters {} do not answer. {}", names, kLostQuorumRemedy);
@@ -58,7 +58,7 @@ Duration GetMinPollInterval(const ClusterView& view) {
 class LeaderCall {
  public:
   LeaderCall(Rpc& rpc, ClusterView& view, PeerWatcher& watcher, LeaderPathMonitor& paths,
-             GroupId group, MessageType type, Bytes payload, LeaderCallOptions options)
+             RaftGroupId group, MessageType type, Bytes payload, LeaderCallOptions options)
       : rpc_(rpc),
         view_(view),
         watcher_(watcher),
@@ -114,7 +114,7 @@ class LeaderCall {
   ClusterView& view_;
   PeerWatcher& watcher_;
   LeaderPathMonitor& paths_;
-  GroupId group_;
+  RaftGroupId group_;
   MessageType type_;
   Bytes payload_;
   LeaderCallOptions options_;
@@ -145,12 +145,12 @@ TimePoint LeaderCall::SendNextAttempt() {
     if (target.is_pending && target.resend_count == 0) return retry_time;
     if (!std::exchange(is_forwarding_, true)) tasks_.Spawn(ForwardThroughFollowers());
   }
-  if (!view_.map().HasGroup(group_)) return kNoDeadline;
+  if (!view_.map().HasRaftGroup(group_)) return kNoDeadline;
   const bool is_leader_pending =
       leader && view_.IsResponsive(*leader) && GetTarget(*leader).is_pending;
-  if (!options_.ignores_group_loss && !is_leader_pending && IsGroupLost(view_, group_)) {
+  if (!options_.ignores_group_loss && !is_leader_pending && IsRaftGroupLost(view_, group_)) {
     result_ = MakeError(ErrorCode::kLost, "{} has lost a majority of its voters{}",
-                        DescribeGroup(group_), DescribeSilentQuorum(view_, group_));
+                        DescribeRaftGroup(group_), DescribeSilentQuorum(view_, group_));
     return start_time_;
   }
   return SendToVoters();
@@ -159,7 +159,7 @@ TimePoint LeaderCall::SendNextAttempt() {
 TimePoint LeaderCall::SendToVoters() {
   const TimePoint poll_time = start_time_ + GetMinPollInterval(view_);
   if (announced_leader_ && !rpc_.loop().HasPassed(poll_time)) return poll_time;
-  const GroupPlacement& placement = view_.map().GetPlacement(group_);
+  const RaftGroupPlacement& placement = view_.map().GetPlacement(group_);
   for (const NodeId voter : placement.voters) GetTarget(voter);
   for (const auto& [voter, incarnation] : placement.active_voters) GetTarget(voter);
   if (announced_leader_) GetTarget(*announced_leader_);
@@ -269,7 +269,7 @@ Task<> LeaderCall::WatchView() {
 LeaderClient::LeaderClient(Rpc& rpc, ClusterView& view)
     : rpc_(rpc), view_(view), watcher_(rpc, view.settings()), paths_(rpc, view) {}
 
-void LeaderClient::SendEncodedNotice(GroupId group, MessageType type, Bytes payload) {
+void LeaderClient::SendEncodedNotice(RaftGroupId group, MessageType type, Bytes payload) {
   const std::optional<NodeId> leader = view_.FindLeader(group);
   if (!leader) return;
   if (const std::optional<ForwardingRoute> route = paths_.FindRoute(group);
@@ -280,7 +280,7 @@ void LeaderClient::SendEncodedNotice(GroupId group, MessageType type, Bytes payl
   }
 }
 
-Task<Result<Bytes>> LeaderClient::CallEncoded(GroupId group, MessageType type, Bytes payload,
+Task<Result<Bytes>> LeaderClient::CallEncoded(RaftGroupId group, MessageType type, Bytes payload,
                                               LeaderCallOptions options, TimePoint deadline,
                                               bool* had_unknown_outcome) {
   LeaderCall call(rpc_, view_, watcher_, paths_, group, type, std::move(payload), options);
@@ -292,7 +292,7 @@ Task<Result<Bytes>> LeaderClient::CallEncoded(GroupId group, MessageType type, B
   if (call.result()) co_return std::move(*call.result());
   co_return MakeError(
       call.HasUnknownOutcome() ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
-      "no leader of {} answered the {} request before the timeout{}", DescribeGroup(group),
+      "no leader of {} answered the {} request before the timeout{}", DescribeRaftGroup(group),
       type.name, DescribeSilentQuorum(view_, group));
 }
 

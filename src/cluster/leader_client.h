@@ -21,7 +21,7 @@ struct LeaderCallOptions {
 };
 
 // True while calls to `group` through this node fail with kLost.
-bool IsGroupLost(const ClusterView& view, GroupId group);
+bool IsRaftGroupLost(const ClusterView& view, RaftGroupId group);
 
 // Sends idempotent requests to the leader of the controller or of a shard. It resends a request as
 // soon as another leader is announced, so a call never waits for a timeout on a silent leader.
@@ -36,7 +36,7 @@ class LeaderClient {
   // the group's voters is dead, unless this node is exiting. Sets `*had_unknown_outcome` once an
   // attempt ends without an answer.
   template <RequestMessage Request>
-  Task<Result<typename Request::Reply>> Call(GroupId group, const Request& request,
+  Task<Result<typename Request::Reply>> Call(RaftGroupId group, const Request& request,
                                              TimePoint deadline,
                                              bool* had_unknown_outcome = nullptr) {
     LeaderCallOptions options;
@@ -53,7 +53,7 @@ class LeaderClient {
 
   // Sends `notice` to the announced leader, on the route by which that last answered a call.
   template <typename Notice>
-  void SendNotice(GroupId group, const Notice& notice) {
+  void SendNotice(RaftGroupId group, const Notice& notice) {
     static_assert(Notice::kType.plane == Plane::kConsensus);
     SendEncodedNotice(group, Notice::kType, Encode(notice));
   }
@@ -65,13 +65,13 @@ class LeaderClient {
     return Call(request.shard, request, deadline);
   }
 
-  // Calls every shard concurrently. The results are indexed by GroupId.
+  // Calls every shard concurrently. The results are indexed by RaftGroupId.
   template <RequestMessage Request>
   Task<std::vector<Result<typename Request::Reply>>> CallAllShards(Request& request,
                                                                    TimePoint deadline) {
     std::vector<Task<Result<typename Request::Reply>>> calls;
     for (uint32_t index = 0; index < view_.map().shards.size(); ++index) {
-      request.shard = GroupId{index};
+      request.shard = RaftGroupId{index};
       calls.push_back(Call(request.shard, request, deadline));
     }
     return RunAll(rpc_.loop(), std::move(calls));
@@ -83,7 +83,7 @@ class LeaderClient {
                                                                         TimePoint deadline) {
     std::vector<Task<Result<typename Request::Reply>>> calls;
     for (uint32_t index = 0; index < view_.map().shards.size(); ++index) {
-      request.shard = GroupId{index};
+      request.shard = RaftGroupId{index};
       if (!view_.map().CanMatch(request.pattern, request.shard)) continue;
       calls.push_back(Call(request.shard, request, deadline));
     }
@@ -91,8 +91,8 @@ class LeaderClient {
   }
 
  private:
-  void SendEncodedNotice(GroupId group, MessageType type, Bytes payload);
-  Task<Result<Bytes>> CallEncoded(GroupId group, MessageType type, Bytes payload,
+  void SendEncodedNotice(RaftGroupId group, MessageType type, Bytes payload);
+  Task<Result<Bytes>> CallEncoded(RaftGroupId group, MessageType type, Bytes payload,
                                   LeaderCallOptions options, TimePoint deadline,
                                   bool* had_unknown_outcome);
 

@@ -9,26 +9,26 @@
 
 namespace rostrum {
 
-void LeaderPathMonitor::AddWaiter(GroupId group, Waiter& waiter) {
+void LeaderPathMonitor::AddWaiter(RaftGroupId group, Waiter& waiter) {
   Path& path = paths_[group];
   path.waiters.push_back(waiter);
   if (path.monitor.GetTaskCount() == 0) path.monitor.Spawn(MonitorPath(group, path));
 }
 
-std::optional<ForwardingRoute> LeaderPathMonitor::FindRoute(GroupId group) const {
+std::optional<ForwardingRoute> LeaderPathMonitor::FindRoute(RaftGroupId group) const {
   const auto path = paths_.find(group);
   if (path == paths_.end()) return std::nullopt;
   const std::optional<ForwardingRoute>& route = path->second.route;
   return route && route->leader == view_.FindLeader(group) ? route : std::nullopt;
 }
 
-void LeaderPathMonitor::RecordDirectReply(GroupId group) {
+void LeaderPathMonitor::RecordDirectReply(RaftGroupId group) {
   Path& path = paths_[group];
   path.has_reply = true;
   path.route.reset();
 }
 
-void LeaderPathMonitor::RecordForwardedReply(GroupId group, ForwardingRoute route) {
+void LeaderPathMonitor::RecordForwardedReply(RaftGroupId group, ForwardingRoute route) {
   Path& path = paths_[group];
   path.has_reply = true;
   if (std::exchange(path.route, route) == route) return;
@@ -43,7 +43,7 @@ Duration LeaderPathMonitor::GetCheckInterval() const {
          (view_.snapshot().is_overloaded ? kOverloadTimeoutFactor : 1);
 }
 
-Task<> LeaderPathMonitor::MonitorPath(GroupId group, Path& path) {
+Task<> LeaderPathMonitor::MonitorPath(RaftGroupId group, Path& path) {
   Duration backoff{};
   while (!path.waiters.empty()) {
     path.has_reply = false;
@@ -61,7 +61,8 @@ Task<> LeaderPathMonitor::MonitorPath(GroupId group, Path& path) {
   }
 }
 
-Task<std::optional<ForwardingRoute>> LeaderPathMonitor::RaceRoutes(GroupId group, NodeId leader) {
+Task<std::optional<ForwardingRoute>> LeaderPathMonitor::RaceRoutes(RaftGroupId group,
+                                                                   NodeId leader) {
   EventLoop& loop = rpc_.loop();
   const Duration delay = GetCheckInterval();
   const TimePoint deadline = loop.MakeDeadline(3 * delay);
@@ -77,7 +78,7 @@ Task<std::optional<ForwardingRoute>> LeaderPathMonitor::RaceRoutes(GroupId group
     }
   };
   co_await winner.Wait(loop.MakeDeadline(delay));
-  if (!winner.IsReady() && view_.map().HasGroup(group))
+  if (!winner.IsReady() && view_.map().HasRaftGroup(group))
     ping_through(view_.map().GetPlacement(group).voters);
   co_await winner.Wait(loop.MakeDeadline(delay / 2));
   // The followers may be behind the same cut.

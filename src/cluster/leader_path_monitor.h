@@ -31,11 +31,11 @@ class LeaderPathMonitor {
 
   LeaderPathMonitor(Rpc& rpc, const ClusterView& view) : rpc_(rpc), view_(view) {}
 
-  void AddWaiter(GroupId group, Waiter& waiter);
+  void AddWaiter(RaftGroupId group, Waiter& waiter);
   // Returns a route only if it leads to the announced leader.
-  std::optional<ForwardingRoute> FindRoute(GroupId group) const;
-  void RecordDirectReply(GroupId group);
-  void RecordForwardedReply(GroupId group, ForwardingRoute route);
+  std::optional<ForwardingRoute> FindRoute(RaftGroupId group) const;
+  void RecordDirectReply(RaftGroupId group);
+  void RecordForwardedReply(RaftGroupId group, ForwardingRoute route);
 
  private:
   struct Path {
@@ -46,14 +46,14 @@ class LeaderPathMonitor {
   };
 
   Duration GetCheckInterval() const;
-  Task<> MonitorPath(GroupId group, Path& path);
+  Task<> MonitorPath(RaftGroupId group, Path& path);
   // Returns the first route to answer. Its follower is `leader` itself for the direct path.
-  Task<std::optional<ForwardingRoute>> RaceRoutes(GroupId group, NodeId leader);
+  Task<std::optional<ForwardingRoute>> RaceRoutes(RaftGroupId group, NodeId leader);
   Task<> PingLeader(ForwardingRoute route, TimePoint deadline, Future<ForwardingRoute> winner);
 
   Rpc& rpc_;
   const ClusterView& view_;
-  std::map<GroupId, Path> paths_;
+  std::map<RaftGroupId, Path> paths_;
 };
 
 }  // namespace rostrum

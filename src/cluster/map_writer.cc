@@ -34,11 +34,11 @@ size_t CountFailedDomains(const ClusterMap& map) {
 
 // Derives the fields of `map` that follow from the others.
 void CompleteMap(ClusterMap& map, const ClusterView& view) {
-  map.is_ready = std::ranges::none_of(map.ListGroups(), [&](GroupId group) {
+  map.is_ready = std::ranges::none_of(map.ListRaftGroups(), [&](RaftGroupId group) {
     return map.GetPlacement(group).active_voters.empty();
   });
-  // Until the map is ready, the first voter of a shard founds it unless another voter has its log.
-  // A majority of the earlier voters must therefore remain.
+  // Until the map is ready, the first voter of a shard bootstraps it unless another voter has its
+  // log. A majority of the earlier voters must therefore remain.
   if (map.phase == SpacePhase::kRunning &&
       (map.is_ready || CountFailedDomains(map) <= map.tolerated_failures)) {
     PlaceVoters(map, view.snapshot().leaders);
@@ -148,7 +148,7 @@ void MapWriter::PrepareStreamChange(PendingChange& pending, ClusterMap& next,
   decltype(next.streams) previous_streams;
   if (has_later_change) previous_streams = next.streams;
   pending.status = ChangeStream(next, request.stream, request.change, request.applied_epoch,
-                                request.spares_earlier_versions);
+                                request.exempts_earlier_versions);
   // A request without effect needs no retry, so hundreds of ranks can create one stream at once.
   pending.is_superseded = has_later_change && next.streams != previous_streams;
   if (pending.is_superseded) {

@@ -51,7 +51,7 @@ class MembershipImpl final : public Membership {
     tasks_.Spawn(ContactAbandonedNodes());
   }
 
-  void AnnounceLeader(GroupId group, raft::Term term) override {
+  void AnnounceLeader(RaftGroupId group, raft::Term term) override {
     gossip_.AnnounceLeader(group, term);
   }
 
@@ -131,11 +131,11 @@ Task<> MembershipImpl::MarkInitialized() {
 }
 
 Task<> MembershipImpl::RecordGenerations() {
-  GroupGenerations recorded;
+  RaftGroupGenerations recorded;
   for (bool has_failed = false;;) {
-    GroupGenerations generations;
+    RaftGroupGenerations generations;
     if (GetRecoveryGeneration(view_.map().epoch) != RecoveryGeneration{}) {
-      for (const GroupId group : view_.map().ListGroups()) {
+      for (const RaftGroupId group : view_.map().ListRaftGroups()) {
         const RecoveryGeneration generation = view_.map().GetPlacement(group).generation;
         if (generation != RecoveryGeneration{}) generations[group] = generation;
       }

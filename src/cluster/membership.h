@@ -14,7 +14,7 @@ namespace rostrum {
 struct MembershipOptions {
   NodeContact contact;
   SpaceSettings settings;
-  std::vector<GroupId> stored_groups;  // From raft::Host::ListStoredGroups.
+  std::vector<RaftGroupId> stored_groups;  // From raft::Host::ListStoredGroups.
   // Receives every new snapshot, in order, after Rpc::SetEndpoint for the nodes of its map.
   std::function<void(const ClusterSnapshot&)> publish_snapshot;
   // The controller refuses this process for good, for example because a running process has its
@@ -36,7 +36,7 @@ class Membership {
   virtual ~Membership() = default;
 
   // Tells every node that this node leads `group` in `term`.
-  virtual void AnnounceLeader(GroupId group, raft::Term term) = 0;
+  virtual void AnnounceLeader(RaftGroupId group, raft::Term term) = 0;
 };
 
 }  // namespace rostrum

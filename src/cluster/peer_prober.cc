@@ -111,7 +111,7 @@ void PeerProber::HandleWatchPeer(const WatchPeerNotice& notice) {
 }
 
 void PeerProber::HandlePeerMessage(const PeerMessageNotice& notice) {
-  if (watch_end_times_.contains(notice.peer)) heard_peers_.insert(notice.peer);
+  if (watch_end_times_.contains(notice.peer)) responsive_peers_.insert(notice.peer);
   if (const auto entry = awaited_messages_.extract(notice.peer)) entry.mapped().SetValue(true);
 }
 
@@ -129,7 +129,7 @@ Task<Result<bool>> PeerProber::HandleAwaitPeerMessage(AwaitPeerMessageRequest re
 
 Task<> PeerProber::ProbeWhileWatched(NodeId peer) {
   while (!loop_.HasPassed(watch_end_times_.at(peer)) && ShouldProbe(peer)) {
-    heard_peers_.erase(peer);
+    responsive_peers_.erase(peer);
     TaskGroup confirmation;
     confirmation.Spawn(AskWitnesses(peer));
     const std::optional<Duration> delay = co_await SendProbe(peer);
@@ -138,7 +138,7 @@ Task<> PeerProber::ProbeWhileWatched(NodeId peer) {
     co_await Sleep(loop_, delay.value_or(suspicion_timeout_));
   }
   watch_end_times_.erase(peer);
-  heard_peers_.erase(peer);
+  responsive_peers_.erase(peer);
 }
 
 Task<std::optional<Duration>> PeerProber::SendProbe(NodeId peer) {
@@ -181,7 +181,7 @@ Task<> PeerProber::AskWitnesses(NodeId peer) {
   const bool is_silent = co_await AwaitValue(verdict);
   // A listener answers when the witnesses do, unless its new connection waits in this node's queue.
   if (is_silent) co_await listener_reply.Wait(loop_.MakeDeadline(2 * GetTimeout(peer)));
-  if (is_silent && heard_peers_.erase(peer) > 0) co_return co_await AskWitnesses(peer);
+  if (is_silent && responsive_peers_.erase(peer) > 0) co_return co_await AskWitnesses(peer);
   if (is_silent && view_.map().IsLive(peer, incarnation)) on_silence_(peer);
 }
 
@@ -193,10 +193,10 @@ Task<> PeerProber::AskWitness(NodeId peer, NodeId witness, Future<bool> verdict)
 
 Task<> PeerProber::AskListener(NodeId peer, NodeId listener, Future<bool> reply) {
   const AwaitPeerMessageRequest request{peer, GetTimeout(peer)};
-  const Result<bool> is_heard = co_await rpc_.Call(listener, request, kNoDeadline);
-  if (!is_heard.ok()) co_return;
-  if (*is_heard) heard_peers_.insert(peer);
-  reply.SetValue(*is_heard);
+  const Result<bool> has_responded = co_await rpc_.Call(listener, request, kNoDeadline);
+  if (!has_responded.ok()) co_return;
+  if (*has_responded) responsive_peers_.insert(peer);
+  reply.SetValue(*has_responded);
 }
 
 Task<Result<bool>> PeerProber::HandleConfirmSilence(ConfirmSilenceRequest request) {

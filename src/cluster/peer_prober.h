@@ -71,7 +71,8 @@ class PeerProber {
   const Duration suspicion_timeout_;
   const Duration probe_interval_ = suspicion_timeout_ / 40;
 
-  std::set<NodeId> heard_peers_;  // The watched peers that have sent a message since their probe.
+  std::set<NodeId>
+      responsive_peers_;  // The watched peers that have sent a message since their probe.
   std::map<NodeId, Future<bool>> awaited_messages_;  // By sender, for watchers on other nodes.
   std::map<NodeId, TimePoint> watch_end_times_;
   TimePoint last_slot_time_;  // Of the probes that this node has scheduled for its own watchers.

@@ -12,11 +12,11 @@ namespace rostrum {
 namespace {
 
 // Only the leader acts on the result, so preferring the local node among equals saves a transfer.
-void MovePreferredLeaderFirst(const ClusterSnapshot& snapshot, GroupId group, NodeId local_node,
+void MovePreferredLeaderFirst(const ClusterSnapshot& snapshot, RaftGroupId group, NodeId local_node,
                               std::vector<NodeId>& voters) {
-  const GroupPlacement& placement = snapshot.map->GetPlacement(group);
+  const RaftGroupPlacement& placement = snapshot.map->GetPlacement(group);
   if (snapshot.conditions.empty() || voters.empty() || !snapshot.map->is_ready ||
-      placement.founding_state != FoundingState::kFounded) {
+      placement.bootstrap_state != BootstrapState::kBootstrapped) {
     return;
   }
   const NodeId mapped_leader = voters.front();
@@ -32,7 +32,7 @@ void MovePreferredLeaderFirst(const ClusterSnapshot& snapshot, GroupId group, No
 
 }  // namespace
 
-raft::Placement MakeRaftPlacement(const ClusterSnapshot& snapshot, GroupId group,
+raft::Placement MakeRaftPlacement(const ClusterSnapshot& snapshot, RaftGroupId group,
                                   NodeId local_node) {
   const std::shared_ptr<const ClusterMap>& map = snapshot.map;
   const auto get_domain = [map](NodeId node) {

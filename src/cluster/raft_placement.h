@@ -7,7 +7,7 @@ namespace rostrum {
 
 // Returns the placement of `group` for the member on `local_node`. Its preferred leader is the
 // map's, unless another voter has a lower NodeCondition::GetLeadershipCost.
-raft::Placement MakeRaftPlacement(const ClusterSnapshot& snapshot, GroupId group,
+raft::Placement MakeRaftPlacement(const ClusterSnapshot& snapshot, RaftGroupId group,
                                   NodeId local_node);
 
 }  // namespace rostrum

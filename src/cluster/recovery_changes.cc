@@ -24,10 +24,11 @@ void EnterGeneration(ClusterMap& map, RecoveryGeneration generation) {
 
 }  // namespace
 
-void RefoundController(ClusterMap& map, RecoveryGeneration generation, NodeId founder) {
+void RebootstrapController(ClusterMap& map, RecoveryGeneration generation, NodeId bootstrap_voter) {
   EnterGeneration(map, generation);
-  map.controller = {
-      .voters = {founder}, .active_voters = {{founder, Incarnation{}}}, .generation = generation};
+  map.controller = {.voters = {bootstrap_voter},
+                    .active_voters = {{bootstrap_voter, Incarnation{}}},
+                    .generation = generation};
 }
 
 // Any node that has not been removed may have led the controller.
@@ -50,33 +51,34 @@ Status ApplyRecoveryChange(ClusterMap& map, const FenceShardsRequest& request) {
     entry.state = NodeState::kDead;
     entry.was_abandoned = true;
   }
-  for (const GroupId shard : request.shards) {
-    if (!map.HasGroup(shard) || map.GetPlacement(shard).generation >= request.generation) continue;
-    GroupPlacement& placement = map.GetPlacement(shard);
+  for (const RaftGroupId shard : request.shards) {
+    if (!map.HasRaftGroup(shard) || map.GetPlacement(shard).generation >= request.generation)
+      continue;
+    RaftGroupPlacement& placement = map.GetPlacement(shard);
     placement.generation = request.generation;
-    placement.founding_state = FoundingState::kFenced;
+    placement.bootstrap_state = BootstrapState::kFenced;
     placement.has_failed_recovery = placement.keeps_unknown_copies = true;
   }
   return {};
 }
 
-Status ApplyRecoveryChange(ClusterMap& map, const AssignFoundersRequest& request) {
-  for (const auto& [shard, founder] : request.founders) {
-    if (!map.HasGroup(shard)) continue;
-    GroupPlacement& placement = map.GetPlacement(shard);
+Status ApplyRecoveryChange(ClusterMap& map, const AssignBootstrapVotersRequest& request) {
+  for (const auto& [shard, bootstrap_voter] : request.bootstrap_voters) {
+    if (!map.HasRaftGroup(shard)) continue;
+    RaftGroupPlacement& placement = map.GetPlacement(shard);
     if (placement.generation == request.generation &&
-        placement.founding_state == FoundingState::kFenced) {
-      placement.founding_state = FoundingState::kFounding;
-      PlaceFoundingVoters(map, shard, founder);
+        placement.bootstrap_state == BootstrapState::kFenced) {
+      placement.bootstrap_state = BootstrapState::kBootstrapping;
+      PlaceBootstrapVoters(map, shard, bootstrap_voter);
     }
   }
   return {};
 }
 
 Status ApplyRecoveryChange(ClusterMap& map, const DiscardUnknownCopiesRequest& request) {
-  for (GroupPlacement& placement : map.shards) {
+  for (RaftGroupPlacement& placement : map.shards) {
     if (placement.generation <= request.generation &&
-        placement.founding_state == FoundingState::kFounded) {
+        placement.bootstrap_state == BootstrapState::kBootstrapped) {
       placement.keeps_unknown_copies = false;
     }
   }

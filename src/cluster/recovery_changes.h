@@ -6,14 +6,14 @@
 
 namespace rostrum {
 
-// The first change of a controller that `founder` has founded again.
-void RefoundController(ClusterMap& map, RecoveryGeneration generation, NodeId founder);
+// The first change of a controller that `bootstrap_voter` has bootstrapped again.
+void RebootstrapController(ClusterMap& map, RecoveryGeneration generation, NodeId bootstrap_voter);
 
 // True unless `evidence` shows that `map` has every confirmed stream change.
 bool MayLackStreamChanges(const ClusterMap& map, const StreamEvidence& evidence);
 
 Status ApplyRecoveryChange(ClusterMap& map, const FenceShardsRequest& request);
-Status ApplyRecoveryChange(ClusterMap& map, const AssignFoundersRequest& request);
+Status ApplyRecoveryChange(ClusterMap& map, const AssignBootstrapVotersRequest& request);
 Status ApplyRecoveryChange(ClusterMap& map, const DiscardUnknownCopiesRequest& request);
 
 }  // namespace rostrum

@@ -1,4 +1,4 @@
-// The requests by which the coordinator of `rostrum recover` founds lost groups again. All are
+// The requests by which the coordinator of `rostrum recover` bootstraps lost groups again. All are
 // idempotent. docs/recovery.md describes the protocol.
 #pragma once
 
@@ -16,7 +16,7 @@ struct NodeInspection {
   Epoch epoch{};  // Of the map that the node's members follow.
   bool has_joined = false;
   bool has_storage_fault = false;
-  std::map<GroupId, raft::MemberSummary> members;
+  std::map<RaftGroupId, raft::MemberSummary> members;
 };
 
 // Any running process answers it, also one that has no map.
@@ -70,7 +70,7 @@ struct LoadStreamTableRequest {
 };
 
 // Makes the recipient the only voter of the controller in `generation`.
-struct RefoundControllerRequest {
+struct RebootstrapControllerRequest {
   static constexpr MessageType kType{Plane::kConsensus, "recovery.RefoundController"};
   using Reply = EmptyReply;
 
@@ -82,7 +82,7 @@ struct RefoundControllerRequest {
 
 // The remaining requests go to the controller's leader.
 
-// Declares every other node dead, and moves `shards` to FoundingState::kFenced in `generation`.
+// Declares every other node dead, and moves `shards` to BootstrapState::kFenced in `generation`.
 struct FenceShardsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "recovery.FenceShards"};
   static constexpr bool kIgnoresGroupLoss = true;
@@ -90,19 +90,20 @@ struct FenceShardsRequest {
 
   RecoveryGeneration generation{};
   std::set<NodeId> running_nodes;
-  std::vector<GroupId> shards;
+  std::vector<RaftGroupId> shards;
 };
 
-// Moves the shards that are fenced in `generation` to FoundingState::kFounding.
-struct AssignFoundersRequest {
+// Moves the shards that are fenced in `generation` to BootstrapState::kBootstrapping.
+struct AssignBootstrapVotersRequest {
   static constexpr MessageType kType{Plane::kConsensus, "recovery.AssignFounders"};
   using Reply = MapChangeReply;
 
   RecoveryGeneration generation{};
-  std::map<GroupId, NodeId> founders;
+  std::map<RaftGroupId, NodeId> bootstrap_voters;
 };
 
-// Clears GroupPlacement::keeps_unknown_copies of the shards founded in or before `generation`.
+// Clears RaftGroupPlacement::keeps_unknown_copies of the shards bootstrapped in or before
+// `generation`.
 struct DiscardUnknownCopiesRequest {
   static constexpr MessageType kType{Plane::kConsensus, "recovery.DiscardUnknownCopies"};
   using Reply = MapChangeReply;

@@ -83,21 +83,22 @@ Status CreateSubdirectory(const std::filesystem::path& directory) {
 }  // namespace
 
 Status ReadGenerationMarkers(const std::filesystem::path& directory, std::string_view space_id,
-                             GroupGenerations& generations) {
+                             RaftGroupGenerations& generations) {
   // Opening the directory also makes an NFS client revalidate its cached entries.
   if (OpenFile(directory, O_RDONLY).code() == ErrorCode::kNotFound) return {};
   const Result<std::vector<uint64_t>> numbers =
       raft::ListNumberedFiles(directory, MakeMarkerPrefix(space_id));
   ROSTRUM_RETURN_IF_ERROR(numbers);
   for (const uint64_t number : *numbers) {
-    RecoveryGeneration& generation = generations[static_cast<GroupId>(number % kGenerationFactor)];
+    RecoveryGeneration& generation =
+        generations[static_cast<RaftGroupId>(number % kGenerationFactor)];
     generation = std::max(generation, static_cast<RecoveryGeneration>(number / kGenerationFactor));
   }
   return {};
 }
 
 Status WriteGenerationMarkers(const std::filesystem::path& directory, std::string_view space_id,
-                              const GroupGenerations& generations) {
+                              const RaftGroupGenerations& generations) {
   ROSTRUM_RETURN_IF_ERROR(CreateSubdirectory(directory));
   for (const auto& [group, generation] : generations) {
     const uint64_t number = ToInteger(generation) * kGenerationFactor + ToInteger(group);

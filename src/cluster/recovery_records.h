@@ -11,14 +11,14 @@
 
 namespace rostrum {
 
-// A marker records a committed founding. It keeps abandoned voters from electing a leader.
+// A marker records a committed bootstrap. It keeps abandoned voters from electing a leader.
 // Raises `generations` to those marked in `directory`, which need not exist.
 Status ReadGenerationMarkers(const std::filesystem::path& directory, std::string_view space_id,
-                             GroupGenerations& generations);
+                             RaftGroupGenerations& generations);
 
 // Writes fail if the parent of `directory` does not exist.
 Status WriteGenerationMarkers(const std::filesystem::path& directory, std::string_view space_id,
-                              const GroupGenerations& generations);
+                              const RaftGroupGenerations& generations);
 
 // After a failure, it marks the earlier tables as outdated, if the directory still permits that.
 Status WriteStreamTable(const std::filesystem::path& directory, std::string_view space_id,

@@ -48,9 +48,9 @@ class SpaceSeedSource final : public SeedSource {
     return worker_.Run(loop_, [this] { return space_.MarkInitialized(); });
   }
 
-  GroupGenerations GetRecordedGenerations() const override { return generations_; }
+  RaftGroupGenerations GetRecordedGenerations() const override { return generations_; }
 
-  Task<Status> RecordGenerations(GroupGenerations generations) override {
+  Task<Status> RecordGenerations(RaftGroupGenerations generations) override {
     return marker_worker_.Run(loop_, [this, generations = std::move(generations)] {
       Status result;
       for (const std::filesystem::path& directory : marker_directories_) {
@@ -115,7 +115,7 @@ class SpaceSeedSource final : public SeedSource {
   TimePoint sample_time_ = polling_start_time_;
   Duration reuse_time_{};
   std::vector<std::filesystem::path> marker_directories_;
-  GroupGenerations generations_;
+  RaftGroupGenerations generations_;
   ThreadPool worker_{"seeds", /*max_thread_count=*/1};
   // Separate, so that a hung data directory does not stop the discovery of other nodes.
   ThreadPool marker_worker_{"markers", /*max_thread_count=*/1};

@@ -27,9 +27,9 @@ class SeedSource {
   virtual Task<Status> MarkInitialized() = 0;
 
   // Returns what RecordGenerations had stored, on this node or another, when the process started.
-  virtual GroupGenerations GetRecordedGenerations() const = 0;
+  virtual RaftGroupGenerations GetRecordedGenerations() const = 0;
   // Durably stores the generations of a committed map.
-  virtual Task<Status> RecordGenerations(GroupGenerations generations) = 0;
+  virtual Task<Status> RecordGenerations(RaftGroupGenerations generations) = 0;
 
   // These keep a copy of the committed streams outside every node's data directory.
   virtual Task<Status> SaveStreamTable(StreamTable table) = 0;

@@ -93,7 +93,7 @@ Status CheckGroupBytes(const ClusterMap& map, uint64_t added_bytes) {
 }
 
 Status CreateStream(ClusterMap& map, const std::string& stream, const StreamEntry* existing,
-                    const StreamOptions& requested, bool spares_earlier_versions = false) {
+                    const StreamOptions& requested, bool exempts_earlier_versions = false) {
   const Result<StreamOptions> options = NormalizeOptions(map, requested);
   ROSTRUM_RETURN_IF_ERROR(options);
   if (existing != nullptr && !existing->is_implicit) {
@@ -120,7 +120,7 @@ Status CreateStream(ClusterMap& map, const std::string& stream, const StreamEntr
   StreamEntry& entry = map.streams.try_emplace(stream, new_entry).first->second;
   entry.options = *options;
   entry.is_implicit = false;
-  entry.spares_earlier_versions = spares_earlier_versions;
+  entry.exempts_earlier_versions = exempts_earlier_versions;
   if (existing == nullptr) entry.state = StreamState::kOpen;
   return {};
 }
@@ -134,17 +134,17 @@ Status UpdateStream(const ClusterMap& map, StreamEntry& entry, const StreamUpdat
   if (!entry.initial_options) entry.initial_options = entry.options;
   entry.options = *options;
   entry.is_implicit = false;
-  // Forcing the removal of a group, or another setting, says nothing about the spared versions.
+  // Forcing the removal of a group, or another setting, says nothing about the exempt versions.
   if (update.force &&
       (update.keep_last || update.keep_steps || update.min_age || update.until_consumed))
-    entry.spares_earlier_versions = false;
+    entry.exempts_earlier_versions = false;
   return {};
 }
 
 Status RestoreStream(const ClusterMap& map, StreamEntry& entry,
                      const session::StreamRestoration& restoration) {
   ROSTRUM_RETURN_IF_ERROR(UpdateStream(map, entry, restoration.update));
-  entry.spares_earlier_versions = restoration.spares_earlier_versions;
+  entry.exempts_earlier_versions = restoration.exempts_earlier_versions;
   if (restoration.source_tolerated_failures < map.tolerated_failures)
     entry.source_tolerated_failures = restoration.source_tolerated_failures;
   return {};
@@ -207,7 +207,7 @@ Result<StreamOptions> ApplyUpdate(const ClusterMap& map, StreamOptions options,
 }
 
 Status ChangeStream(ClusterMap& map, const std::string& stream, const session::StreamChange& change,
-                    std::optional<Epoch> applied_epoch, bool spares_earlier_versions) {
+                    std::optional<Epoch> applied_epoch, bool exempts_earlier_versions) {
   ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(stream));
   const auto position = map.streams.find(stream);
   const bool is_declared =
@@ -215,7 +215,7 @@ Status ChangeStream(ClusterMap& map, const std::string& stream, const session::S
   StreamEntry* entry = is_declared ? &position->second : nullptr;
 
   if (const auto* options = std::get_if<StreamOptions>(&change))
-    return CreateStream(map, stream, entry, *options, spares_earlier_versions);
+    return CreateStream(map, stream, entry, *options, exempts_earlier_versions);
   const auto* update = std::get_if<StreamUpdate>(&change);
   const auto* restoration = std::get_if<session::StreamRestoration>(&change);
   if (update != nullptr || restoration != nullptr) {

@@ -31,9 +31,9 @@ Result<StreamOptions> ApplyUpdate(const ClusterMap& map, StreamOptions options,
 
 // Creates, updates, closes, reopens or deletes `stream`. `map.epoch` is the epoch under which the
 // change will commit. After an error, `map` is unchanged. Every shard has applied `applied_epoch`,
-// which defaults to `map.epoch`. A first creation stores `spares_earlier_versions`.
+// which defaults to `map.epoch`. A first creation stores `exempts_earlier_versions`.
 Status ChangeStream(ClusterMap& map, const std::string& stream, const session::StreamChange& change,
                     std::optional<Epoch> applied_epoch = std::nullopt,
-                    bool spares_earlier_versions = false);
+                    bool exempts_earlier_versions = false);
 
 }  // namespace rostrum

@@ -25,7 +25,7 @@ constexpr int kExitGraceTimeouts = 30;
 // Bounds one step of the loop, and the rate of probes while most nodes are absent.
 constexpr size_t kProbeBatchSize = 256;
 
-using ActiveVoters = decltype(GroupPlacement::active_voters);
+using ActiveVoters = decltype(RaftGroupPlacement::active_voters);
 
 ActiveVoters GetIncarnations(const ClusterMap& map, const std::vector<NodeId>& nodes) {
   ActiveVoters incarnations;
@@ -35,18 +35,19 @@ ActiveVoters GetIncarnations(const ClusterMap& map, const std::vector<NodeId>& n
   return incarnations;
 }
 
-bool HasConverged(const ClusterMap& map, GroupId group) {
-  const GroupPlacement& placement = map.GetPlacement(group);
+bool HasConverged(const ClusterMap& map, RaftGroupId group) {
+  const RaftGroupPlacement& placement = map.GetPlacement(group);
   return !placement.has_failed_recovery &&
          placement.active_voters == GetIncarnations(map, placement.voters);
 }
 
 // Returns the placement of `group` after it has reported `status`.
-GroupPlacement RecordVoters(const ClusterMap& map, GroupId group, const ControllerStatus& status) {
+RaftGroupPlacement RecordVoters(const ClusterMap& map, RaftGroupId group,
+                                const ControllerStatus& status) {
   const std::vector<NodeId>& voters = status.voters;
-  GroupPlacement placement = map.GetPlacement(group);
+  RaftGroupPlacement placement = map.GetPlacement(group);
   placement.has_failed_recovery = false;
-  placement.founding_state = FoundingState::kFounded;
+  placement.bootstrap_state = BootstrapState::kBootstrapped;
   for (const NodeId node : status.quorum.stalled_nodes) {
     if (map.phase == SpacePhase::kRunning && !map.IsDead(node) &&
         std::ranges::count(placement.stalled_learners, node) == 0) {
@@ -66,23 +67,23 @@ GroupPlacement RecordVoters(const ClusterMap& map, GroupId group, const Controll
 }
 
 // Returns the placement of `group` after it has had no leader for the recovery grace period.
-GroupPlacement RecordSilence(const ClusterMap& map, GroupId group) {
-  GroupPlacement placement = map.GetPlacement(group);
+RaftGroupPlacement RecordSilence(const ClusterMap& map, RaftGroupId group) {
+  RaftGroupPlacement placement = map.GetPlacement(group);
   placement.has_failed_recovery = map.HasLostQuorum(
       group, [&](NodeId node, Incarnation incarnation) { return !map.IsLive(node, incarnation); });
   return placement;
 }
 
 // Copies the fields that the supervisor decides, unless a recovery has overtaken `observed`.
-void StoreObservation(const GroupPlacement& observed, GroupPlacement& placement) {
+void StoreObservation(const RaftGroupPlacement& observed, RaftGroupPlacement& placement) {
   if (observed.generation != placement.generation ||
-      observed.founding_state != FoundingState::kFounded) {
+      observed.bootstrap_state != BootstrapState::kBootstrapped) {
     return;
   }
   placement.active_voters = observed.active_voters;
   placement.has_failed_recovery = observed.has_failed_recovery;
   placement.stalled_learners = observed.stalled_learners;
-  placement.founding_state = observed.founding_state;
+  placement.bootstrap_state = observed.bootstrap_state;
 }
 
 // True if most of the controller's voters have run since before the cold start. A partition then
@@ -121,8 +122,8 @@ Supervisor::Supervisor(Rpc& rpc, ClusterView& view, MapWriter& writer)
   tasks_.Spawn(DeclareDeaths());
   tasks_.Spawn(SupervisePhase());
   tasks_.Spawn(RecruitIdleVoters(rpc, view, writer));
-  for (const GroupId group : map().ListGroups()) {
-    tasks_.Spawn(SuperviseGroup(group));
+  for (const RaftGroupId group : map().ListRaftGroups()) {
+    tasks_.Spawn(SuperviseRaftGroup(group));
     tasks_.Spawn(ReadmitStalledLearners(group));
   }
 }
@@ -253,7 +254,7 @@ Task<std::vector<NodeEntry>> Supervisor::ProbeBatch(std::vector<NodeId> nodes, D
   co_return co_await probe;
 }
 
-Task<> Supervisor::SuperviseGroup(GroupId group) {
+Task<> Supervisor::SuperviseRaftGroup(RaftGroupId group) {
   while (true) {
     while (HasConverged(map(), group)) co_await view_.WaitForChange();
     const TimePoint start_time = loop_.GetTime();
@@ -261,7 +262,7 @@ Task<> Supervisor::SuperviseGroup(GroupId group) {
     while (!HasConverged(map(), group)) {
       const RecoveryGeneration generation = map().GetPlacement(group).generation;
       const Result<ControllerStatus> voters = co_await QueryVoters(group);
-      GroupPlacement placement = map().GetPlacement(group);
+      RaftGroupPlacement placement = map().GetPlacement(group);
       if (placement.generation != generation) continue;
       // A recovery can start only once a majority is running again.
       const bool is_majority_dead = map().HasLostQuorum(
@@ -291,7 +292,7 @@ Task<> Supervisor::SuperviseGroup(GroupId group) {
 }
 
 // Voters that are still restoring or replaying their logs have no leader, but have lost nothing.
-Task<bool> Supervisor::CanVotersElectLeader(GroupId group) {
+Task<bool> Supervisor::CanVotersElectLeader(RaftGroupId group) {
   const InspectNodeRequest request;
   std::vector<Task<Result<NodeInspection>>> calls;
   for (const auto& [node, incarnation] : map().GetPlacement(group).active_voters) {
@@ -308,7 +309,7 @@ Task<bool> Supervisor::CanVotersElectLeader(GroupId group) {
 }
 
 // The group tries such a node again only if that spreads its voters over more domains.
-Task<> Supervisor::ReadmitStalledLearners(GroupId group) {
+Task<> Supervisor::ReadmitStalledLearners(RaftGroupId group) {
   while (true) {
     while (map().GetPlacement(group).stalled_learners.empty()) co_await view_.WaitForChange();
     const std::vector<NodeId> learners = map().GetPlacement(group).stalled_learners;
@@ -322,7 +323,7 @@ Task<> Supervisor::ReadmitStalledLearners(GroupId group) {
   }
 }
 
-Task<Result<ControllerStatus>> Supervisor::QueryVoters(GroupId group) {
+Task<Result<ControllerStatus>> Supervisor::QueryVoters(RaftGroupId group) {
   const TimePoint deadline = loop_.MakeDeadline(failure_timeout_);
   if (group == kControllerGroup) {
     const ControllerStatusRequest request;

@@ -30,10 +30,10 @@ class Supervisor {
   Task<std::vector<NodeEntry>> AwaitRestartedNodes();
   // Returns those of `nodes` that are silent after `delay`.
   Task<std::vector<NodeEntry>> ProbeBatch(std::vector<NodeId> nodes, Duration delay);
-  Task<> SuperviseGroup(GroupId group);
-  Task<bool> CanVotersElectLeader(GroupId group);
-  Task<> ReadmitStalledLearners(GroupId group);
-  Task<Result<ControllerStatus>> QueryVoters(GroupId group);
+  Task<> SuperviseRaftGroup(RaftGroupId group);
+  Task<bool> CanVotersElectLeader(RaftGroupId group);
+  Task<> ReadmitStalledLearners(RaftGroupId group);
+  Task<Result<ControllerStatus>> QueryVoters(RaftGroupId group);
 
   Rpc& rpc_;
   EventLoop& loop_;

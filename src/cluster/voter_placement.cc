@@ -45,7 +45,7 @@ class VoterSelector {
       if (entry.state <= max_state && entry.voter_fault.empty())
         candidates_.push_back({node, {}, &domain_loads_[entry.domain]});
     }
-    for (const GroupId group : map.ListGroups()) AddLoad(map.GetPlacement(group).voters, 1);
+    for (const RaftGroupId group : map.ListRaftGroups()) AddLoad(map.GetPlacement(group).voters, 1);
   }
 
   // Returns 0 if there are too few nodes.
@@ -65,7 +65,7 @@ class VoterSelector {
     return 2 * max_failed_count < min_count + 2 ? min_count + 2 : min_count;
   }
 
-  void ReplaceVoters(GroupPlacement& placement, size_t voter_count, NodeId current_leader) {
+  void ReplaceVoters(RaftGroupPlacement& placement, size_t voter_count, NodeId current_leader) {
     std::vector<NodeId>& voters = placement.voters;
     AddLoad(voters, -1);
     std::vector<const Candidate*> selected = SelectCandidates(placement, voter_count);
@@ -83,7 +83,8 @@ class VoterSelector {
   }
 
  private:
-  std::vector<const Candidate*> SelectCandidates(const GroupPlacement& placement, size_t count) {
+  std::vector<const Candidate*> SelectCandidates(const RaftGroupPlacement& placement,
+                                                 size_t count) {
     for (Candidate* candidate : std::exchange(selected_, {}))
       candidate->load.selected_count = candidate->domain_load->selected_count = 0;
     while (selected_.size() < count) {
@@ -94,7 +95,7 @@ class VoterSelector {
     return {selected_.begin(), selected_.end()};
   }
 
-  Candidate& FindBestCandidate(const GroupPlacement& placement) {
+  Candidate& FindBestCandidate(const RaftGroupPlacement& placement) {
     // The scan would find the same voter, so a group that needs no replacement visits no other
     // node.
     for (const NodeId voter : placement.voters) {
@@ -136,12 +137,12 @@ class VoterSelector {
 
 }  // namespace
 
-void PlaceVoters(ClusterMap& map, const boost::container::flat_map<GroupId, NodeId>& leaders) {
+void PlaceVoters(ClusterMap& map, const boost::container::flat_map<RaftGroupId, NodeId>& leaders) {
   VoterSelector selector(map);
   const size_t voter_count = selector.ChooseVoterCount(map.tolerated_failures);
   if (voter_count == 0) return;
-  for (const GroupId group : map.ListGroups()) {
-    GroupPlacement& placement = map.GetPlacement(group);
+  for (const RaftGroupId group : map.ListRaftGroups()) {
+    RaftGroupPlacement& placement = map.GetPlacement(group);
     const bool has_lost_majority = map.HasLostQuorum(
         group, [&](NodeId node, Incarnation /*incarnation*/) { return map.IsDead(node); });
     if (has_lost_majority || placement.has_failed_recovery) continue;
@@ -150,16 +151,17 @@ void PlaceVoters(ClusterMap& map, const boost::container::flat_map<GroupId, Node
   }
 }
 
-void PlaceFoundingVoters(ClusterMap& map, GroupId group, NodeId founder) {
-  GroupPlacement& placement = map.GetPlacement(group);
+void PlaceBootstrapVoters(ClusterMap& map, RaftGroupId group, NodeId bootstrap_voter) {
+  RaftGroupPlacement& placement = map.GetPlacement(group);
   placement.stalled_learners.clear();
-  std::erase(placement.voters, founder);
-  placement.voters.insert(placement.voters.begin(), founder);
+  std::erase(placement.voters, bootstrap_voter);
+  placement.voters.insert(placement.voters.begin(), bootstrap_voter);
   VoterSelector selector(map);
   const size_t voter_count = selector.ChooseVoterCount(map.tolerated_failures);
-  if (voter_count > 0) selector.ReplaceVoters(placement, voter_count, founder);
-  // Too few nodes are up, or the founder is draining. The group grows once it can.
-  if (voter_count == 0 || placement.voters.front() != founder) placement.voters = {founder};
+  if (voter_count > 0) selector.ReplaceVoters(placement, voter_count, bootstrap_voter);
+  // Too few nodes are up, or the bootstrap voter is draining. The group grows once it can.
+  if (voter_count == 0 || placement.voters.front() != bootstrap_voter)
+    placement.voters = {bootstrap_voter};
 }
 
 }  // namespace rostrum

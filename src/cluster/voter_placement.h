@@ -15,9 +15,10 @@ namespace rostrum {
 //
 // Where balance allows it, the current leader in `leaders` succeeds a preferred leader that has
 // gone, which saves a transfer of leadership.
-void PlaceVoters(ClusterMap& map, const boost::container::flat_map<GroupId, NodeId>& leaders = {});
+void PlaceVoters(ClusterMap& map,
+                 const boost::container::flat_map<RaftGroupId, NodeId>& leaders = {});
 
-// Gives `group` new voters, of which `founder` is the first.
-void PlaceFoundingVoters(ClusterMap& map, GroupId group, NodeId founder);
+// Gives `group` new voters, of which `bootstrap_voter` is the first.
+void PlaceBootstrapVoters(ClusterMap& map, RaftGroupId group, NodeId bootstrap_voter);
 
 }  // namespace rostrum

@@ -136,13 +136,13 @@ class DirectoryServiceImpl : public DirectoryService {
   }
 
   void UpdateShards() {
-    const std::vector<GroupId> stored_groups = host_.ListStoredGroups();
-    for (const GroupId id : stored_groups) {
+    const std::vector<RaftGroupId> stored_groups = host_.ListStoredGroups();
+    for (const RaftGroupId id : stored_groups) {
       if (id != kControllerGroup) OpenShard(id);
     }
     const ClusterMap& map = view_.map();
     for (uint32_t index = 0; index < map.shards.size(); ++index) {
-      const GroupId id{index};
+      const RaftGroupId id{index};
       const std::vector<NodeId>& voters = map.shards[index].voters;
       const bool is_placed_here = std::ranges::count(voters, view_.local_node()) > 0;
       if (!is_placed_here && !shards_.contains(id)) continue;
@@ -150,17 +150,17 @@ class DirectoryServiceImpl : public DirectoryService {
       raft::Group& group = OpenShard(id).group();
       group.SetPlacement(MakeRaftPlacement(view_.snapshot(), id, view_.local_node()));
       if (!map.is_ready && voters.front() == view_.local_node()) group.Bootstrap();
-      if (map.shards[index].founding_state == FoundingState::kFounding &&
+      if (map.shards[index].bootstrap_state == BootstrapState::kBootstrapping &&
           voters.front() == view_.local_node()) {
-        group.Refound(
-            Encode(ShardLogEntry{.command = RefoundShardCommand{map.shards[index].generation}}));
+        group.Rebootstrap(Encode(
+            ShardLogEntry{.command = RebootstrapShardCommand{map.shards[index].generation}}));
       }
       const bool has_log = group.GetStatus().is_member || std::ranges::count(stored_groups, id) > 0;
       if (!is_placed_here && !has_log && shards_.at(id).use_count() == 1) shards_.erase(id);
     }
   }
 
-  Shard& OpenShard(GroupId id) {
+  Shard& OpenShard(RaftGroupId id) {
     std::shared_ptr<Shard>& shard = shards_[id];
     if (!shard) {
       shard =
@@ -174,7 +174,7 @@ class DirectoryServiceImpl : public DirectoryService {
   raft::Host& host_;
   LeaderAnnouncer announce_leader_;
   std::unique_ptr<SubscriptionService> subscription_service_;
-  std::map<GroupId, std::shared_ptr<Shard>> shards_;
+  std::map<RaftGroupId, std::shared_ptr<Shard>> shards_;
   TaskGroup tasks_;
   RpcHandlers handlers_;
 };

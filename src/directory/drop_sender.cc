@@ -32,7 +32,7 @@ Task<Result<DropReplicasReply>> ForwardDrops(const LeaderContext& context, NodeI
 NodeId SelectNextVoter(const LeaderContext& context, NodeId previous) {
   const ClusterView& view = context.view();
   std::set<NodeId> voters = {view.local_node()};
-  if (view.map().HasGroup(context.shard())) {
+  if (view.map().HasRaftGroup(context.shard())) {
     for (const NodeId voter : view.map().GetPlacement(context.shard()).voters) {
       if (view.IsResponsive(voter)) voters.insert(voter);
     }
@@ -59,7 +59,7 @@ DropSender::DropSender(const LeaderContext& context, const CutPins& pins) : cont
 }
 
 Task<> DropSender::EnqueueInheritedDrops(const CutPins& pins) {
-  ClaimLedger::DropTable::Cursor cursor(context_.state().claims().drops());
+  ClaimTable::DropTable::Cursor cursor(context_.state().claims().drops());
   std::vector<DroppedReplica> drops;
   size_t visit_count = 0;
   for (const auto* drop = cursor.ReadNextRow().second; drop != nullptr;

@@ -9,7 +9,7 @@ namespace {
 
 std::vector<NodeId> ListFollowers(const LeaderContext& context, NodeId destination) {
   const ClusterView& view = context.view();
-  if (!view.map().HasGroup(context.shard()) || !view.IsResponsive(destination)) return {};
+  if (!view.map().HasRaftGroup(context.shard()) || !view.IsResponsive(destination)) return {};
   std::vector<NodeId> voters = view.map().GetPlacement(context.shard()).voters;
   std::erase_if(voters, [&](NodeId voter) {
     return voter == view.local_node() || voter == destination || !view.IsResponsive(voter);

@@ -13,7 +13,7 @@ namespace rostrum {
 class LeaderContext {
  public:
   // `idle_time` is how long the previous leader is known to have led after the last entry.
-  LeaderContext(GroupId shard, Rpc& rpc, ClusterView& view, raft::Group& group,
+  LeaderContext(RaftGroupId shard, Rpc& rpc, ClusterView& view, raft::Group& group,
                 const ShardState& state, Duration idle_time = {})
       : shard_(shard),
         rpc_(rpc),
@@ -22,7 +22,7 @@ class LeaderContext {
         state_(state),
         log_time_origin_(rpc.loop().GetTime() - state.time() - idle_time) {}
 
-  GroupId shard() const { return shard_; }
+  RaftGroupId shard() const { return shard_; }
   Rpc& rpc() const { return rpc_; }
   EventLoop& loop() const { return rpc_.loop(); }
   ClusterView& view() const { return view_; }
@@ -59,7 +59,7 @@ class LeaderContext {
   }
 
  private:
-  GroupId shard_;
+  RaftGroupId shard_;
   Rpc& rpc_;
   ClusterView& view_;
   raft::Group& group_;

@@ -48,11 +48,11 @@ ShardLogEntry DecodeEntry(ByteView command) {
 
 }  // namespace
 
-Status MakeNotLeaderError(GroupId shard) {
+Status MakeNotLeaderError(RaftGroupId shard) {
   return MakeError(ErrorCode::kNotLeader, "this node does not lead shard {}", ToInteger(shard));
 }
 
-Shard::Shard(GroupId id, Rpc& rpc, ClusterView& view, raft::Host& host,
+Shard::Shard(RaftGroupId id, Rpc& rpc, ClusterView& view, raft::Host& host,
              SubscriptionService& subscription_service, LeaderAnnouncer announce_leader)
     : id_(id),
       rpc_(rpc),

@@ -14,13 +14,13 @@
 
 namespace rostrum {
 
-Status MakeNotLeaderError(GroupId shard);
+Status MakeNotLeaderError(RaftGroupId shard);
 
 // This node's member of one directory shard. It connects the ShardState to its Raft group, and
 // serves validated requests while it leads. It must outlive the tasks that it returns.
 class Shard : public raft::StateMachine {
  public:
-  Shard(GroupId id, Rpc& rpc, ClusterView& view, raft::Host& host,
+  Shard(RaftGroupId id, Rpc& rpc, ClusterView& view, raft::Host& host,
         SubscriptionService& subscription_service, LeaderAnnouncer announce_leader);
 
   raft::Group& group() { return *group_; }
@@ -137,7 +137,7 @@ class Shard : public raft::StateMachine {
   // Also returns at `deadline`, and when the leadership ends.
   Task<> AwaitNextVersion(const std::string& name, TimePoint deadline);
 
-  GroupId id_;
+  RaftGroupId id_;
   Rpc& rpc_;
   ClusterView& view_;
   SubscriptionService& subscription_service_;

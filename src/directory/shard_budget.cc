@@ -4,14 +4,14 @@
 
 namespace rostrum {
 
-uint64_t ChooseShardBudget(const ClusterView& view, GroupId shard, const ShardState& state) {
+uint64_t ChooseShardBudget(const ClusterView& view, RaftGroupId shard, const ShardState& state) {
   const ClusterMap& map = view.map();
   uint64_t budget_bytes = view.settings().shard_memory_bytes;
   for (const NodeId voter : map.GetPlacement(shard).voters) {
     const NodeEntry* entry = map.FindNode(voter);
     if (entry == nullptr || entry->directory_memory_bytes == 0) continue;
     const uint64_t shard_count =
-        std::ranges::count_if(map.shards, [voter](const GroupPlacement& placement) {
+        std::ranges::count_if(map.shards, [voter](const RaftGroupPlacement& placement) {
           return std::ranges::count(placement.voters, voter) > 0;
         });
     budget_bytes = std::min(budget_bytes, entry->directory_memory_bytes / shard_count);

@@ -10,7 +10,7 @@
 #include "directory/lineage/leader/recipe_monitor.h"
 #include "directory/lineage/leader/recipe_registry.h"
 #include "directory/lineage/leader/regenerator.h"
-#include "directory/quota_ledger.h"
+#include "directory/quota_table.h"
 #include "directory/repair/loss_detector.h"
 #include "directory/repair/repair_scheduler.h"
 #include "directory/runs/leader/run_service.h"
@@ -34,7 +34,7 @@ class ShardLeader {
   Regenerator& regenerator() { return regenerator_; }
   const PinResolver& pin_resolver() const { return pin_resolver_; }
   CutTable& cuts() { return cuts_; }
-  QuotaLedger& quotas() { return quotas_; }
+  QuotaTable& quotas() { return quotas_; }
   RunService& runs() { return runs_; }
 
   // Runs `task` until the term ends. The result is then kNotLeader.
@@ -75,7 +75,7 @@ class ShardLeader {
   RecipeMonitor recipe_monitor_{context_, leaders_};
   Regenerator regenerator_{context_, leaders_};
   RecipeRegistry recipes_{context_, regenerator_};
-  QuotaLedger quotas_{context_, leaders_};
+  QuotaTable quotas_{context_, leaders_};
   ChecksumMonitor checksums_{context_};
   RunService runs_{context_, leaders_};
   // The log time until which ProposeTicks sleeps, unless it is notified.

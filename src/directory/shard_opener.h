@@ -21,13 +21,13 @@ struct ListRunRecordsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ListRunRecords"};
   using Reply = RunRecordList;
 
-  GroupId shard{};
+  RaftGroupId shard{};
 };
 
 RunRecordList MakeRunRecordList(const ShardState& state);
 
-// Brings a shard that `rostrum recover` has founded up to date with the rest of the space, and then
-// opens it for requests. Returns at once for any other shard.
+// Brings a shard that `rostrum recover` has bootstrapped up to date with the rest of the space, and
+// then opens it for requests. Returns at once for any other shard.
 Task<> OpenRecoveredShard(const LeaderContext& context, LeaderClient& leaders, RunService& runs);
 
 }  // namespace rostrum

@@ -77,7 +77,7 @@ Task<> ChecksumMonitor::CompareChecksums(Duration log_time) {
     } else if (checksum && divergent_voters_.insert(voter).second) {
       Log(LogLevel::kError,
           "{} has the state checksum {:016x} on node {:?}, but {:016x} on its leader",
-          DescribeGroup(context_.shard()), *checksum, context_.view().map().GetNodeName(voter),
+          DescribeRaftGroup(context_.shard()), *checksum, context_.view().map().GetNodeName(voter),
           *expected);
     }
   }

@@ -15,7 +15,7 @@ struct ReadChecksumRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ReadChecksum"};
   using Reply = std::optional<uint64_t>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   Duration log_time{};
 };
 

@@ -117,7 +117,7 @@ void Node::PublishSnapshot(const ClusterSnapshot& snapshot) {
 }
 
 LeaderAnnouncer Node::MakeLeaderAnnouncer() {
-  return [this](GroupId group, raft::Term term) {
+  return [this](RaftGroupId group, raft::Term term) {
     environment_.control_rpc.loop().Post(
         [this, group, term] { membership_->AnnounceLeader(group, term); });
   };

@@ -193,19 +193,20 @@ Status NodeProcess::OpenConsensus(const std::filesystem::path& directory,
   const auto defer_spill = [this, &loop = consensus_rpc.loop()] {
     store_->DeferSpill(loop.GetTime());
   };
-  const auto release_ballast = [log_reserve] { return log_reserve->ReleaseBallast(); };
+  const auto release_reserve_file = [log_reserve] { return log_reserve->ReleaseReserveFile(); };
   // This comes last, so that a start that fails on an option leaves the saved logs unconsumed.
   if (!shared_directory_.empty()) {
-    saved_logs_.emplace(directory, shared_directory_, release_ballast);
+    saved_logs_.emplace(directory, shared_directory_, release_reserve_file);
     ROSTRUM_RETURN_IF_ERROR(saved_logs_->Restore());
   }
-  // With saved logs the ballast is on the shared filesystem, for which no log write may wait.
+  // With saved logs the reserve files are on the shared filesystem, for which no log write may
+  // wait.
   EventLoop& loop = consensus_rpc.loop();
   const std::filesystem::path path = directory / kRaftDirectory;
-  ROSTRUM_RETURN_IF_ERROR(
-      Assign(raft_storage_, saved_logs_
-                                ? raft::OpenFileStorage(loop, path)
-                                : raft::OpenFileStorage(loop, path, defer_spill, release_ballast)));
+  ROSTRUM_RETURN_IF_ERROR(Assign(
+      raft_storage_, saved_logs_
+                         ? raft::OpenFileStorage(loop, path)
+                         : raft::OpenFileStorage(loop, path, defer_spill, release_reserve_file)));
   raft::HostOptions host_options{.tolerated_failures = settings.tolerated_failures,
                                  .election_timeout = settings.GetSuspicionTimeout(),
                                  .on_failure = on_failure_,

@@ -15,7 +15,7 @@ struct AckBatchRequest {
   static constexpr MessageType kType{Plane::kConsensus, "AckBatch"};
   using Reply = std::vector<Status>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::vector<AckRequest> acknowledgements;
 };
 

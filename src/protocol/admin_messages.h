@@ -68,7 +68,7 @@ struct NodeStatus {
   NodeCondition condition;
 };
 
-struct GroupSummary {
+struct RaftGroupSummary {
   std::string leader;  // A node name. Empty if the group did not answer.
   std::vector<std::string> voters;
   ShardUsage usage;  // Zero for the controller.
@@ -79,8 +79,8 @@ struct SpaceStatus {
   uint32_t tolerated_failures = 0;
   FailureDomain failure_domain = FailureDomain::kHost;
   std::vector<NodeStatus> nodes;
-  GroupSummary controller;
-  std::vector<GroupSummary> shards;
+  RaftGroupSummary controller;
+  std::vector<RaftGroupSummary> shards;
   std::map<std::string, StreamStatus> streams;  // Summed over the shards that answered.
   std::map<std::string, RecipeStatus> recipes;
   SpacePhase phase = SpacePhase::kRunning;

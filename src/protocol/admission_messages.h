@@ -28,7 +28,7 @@ struct IsNameLaggingRequest {
   static constexpr MessageType kType{Plane::kConsensus, "IsNameLagging"};
   using Reply = NameLag;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string name;
 };
 
@@ -39,7 +39,7 @@ struct SkipOmittedStepsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "SkipOmittedSteps"};
   using Reply = std::optional<int64_t>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string stream;
   int64_t min_step = 0;
 };
@@ -66,7 +66,7 @@ struct CountMissingReplicasRequest {
   static constexpr MessageType kType{Plane::kConsensus, "CountMissingReplicas"};
   using Reply = std::map<ObjectId, uint32_t>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::vector<ObjectId> objects;
 };
 

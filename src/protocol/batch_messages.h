@@ -24,7 +24,7 @@ struct LookupManyRequest {
   static constexpr MessageType kType{Plane::kConsensus, "LookupMany"};
   using Reply = std::vector<LookupResult>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::vector<VersionKey> keys;
   std::optional<Epoch> start_epoch;  // See LookupRequest.
 };
@@ -37,7 +37,7 @@ struct RetireMatchingRequest {
     std::optional<ScanCursor> next_cursor;  // Empty after the last step.
   };
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string pattern;
   Duration call_log_time{};  // Versions that committed later are not retired.
   ScanCursor cursor;

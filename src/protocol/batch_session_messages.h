@@ -49,7 +49,7 @@ struct GetManyRequest {
 // Returns the clock of each shard that can have a name which matches `pattern`.
 struct BeginScanRequest {
   static constexpr MessageType kType{Plane::kSession, "session.BeginScan"};
-  using Reply = std::map<GroupId, ShardClock>;
+  using Reply = std::map<RaftGroupId, ShardClock>;
 
   std::string pattern;
   Duration timeout{};

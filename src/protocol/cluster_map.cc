@@ -36,25 +36,25 @@ std::vector<NodeId> ClusterMap::ListLiveNodes() const {
   return live_nodes;
 }
 
-GroupId ClusterMap::GetShard(std::string_view name) const {
-  return static_cast<GroupId>(HashText(name) % shards.size());
+RaftGroupId ClusterMap::GetShard(std::string_view name) const {
+  return static_cast<RaftGroupId>(HashText(name) % shards.size());
 }
 
-std::vector<GroupId> ClusterMap::ListGroups() const {
-  std::vector<GroupId> groups = {kControllerGroup};
-  for (uint32_t index = 0; index < shards.size(); ++index) groups.push_back(GroupId{index});
+std::vector<RaftGroupId> ClusterMap::ListRaftGroups() const {
+  std::vector<RaftGroupId> groups = {kControllerGroup};
+  for (uint32_t index = 0; index < shards.size(); ++index) groups.push_back(RaftGroupId{index});
   return groups;
 }
 
-GroupPlacement& ClusterMap::GetPlacement(GroupId group) {
+RaftGroupPlacement& ClusterMap::GetPlacement(RaftGroupId group) {
   return group == kControllerGroup ? controller : shards.at(ToInteger(group));
 }
 
-const GroupPlacement& ClusterMap::GetPlacement(GroupId group) const {
+const RaftGroupPlacement& ClusterMap::GetPlacement(RaftGroupId group) const {
   return group == kControllerGroup ? controller : shards.at(ToInteger(group));
 }
 
-bool ClusterMap::HasLostQuorum(GroupId group,
+bool ClusterMap::HasLostQuorum(RaftGroupId group,
                                const std::function<bool(NodeId, Incarnation)>& has_failed) const {
   const auto& voters = GetPlacement(group).active_voters;
   size_t failed_count = 0;
@@ -95,7 +95,7 @@ Protection ClusterMap::GetProtection(std::string_view name) const {
   return {options.tolerated_failures.value_or(tolerated_failures) + 1, options.durability};
 }
 
-std::string DescribeGroup(GroupId group) {
+std::string DescribeRaftGroup(RaftGroupId group) {
   return group == kControllerGroup ? "the controller"
                                    : "directory shard " + std::to_string(ToInteger(group));
 }

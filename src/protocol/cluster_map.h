@@ -52,15 +52,15 @@ struct NodeEntry {
   bool IsRemoved() const { return was_drained || was_abandoned; }
 };
 
-// The steps by which `rostrum recover` founds a shard again.
-enum class FoundingState : uint8_t {
-  kFounded,
-  kFenced,    // The old voters stop, and the surviving logs are compared.
-  kFounding,  // The first voter founds the group from its log.
+// The steps by which `rostrum recover` bootstraps a shard again.
+enum class BootstrapState : uint8_t {
+  kBootstrapped,
+  kFenced,         // The old voters stop, and the surviving logs are compared.
+  kBootstrapping,  // The first voter bootstraps the group from its log.
 };
 
 // The nodes that should vote in a consensus group. The group's leader converges on them.
-struct GroupPlacement {
+struct RaftGroupPlacement {
   std::vector<NodeId> voters;  // The first is the preferred leader.
   // The voters that the group last reported. They lag during a replacement.
   boost::container::flat_map<NodeId, Incarnation> active_voters;
@@ -68,13 +68,13 @@ struct GroupPlacement {
   bool has_failed_recovery = false;
   // Nodes that recently made no progress in catching up. They are the last choice as voters.
   std::vector<NodeId> stalled_learners;
-  RecoveryGeneration generation{};  // Of the group's latest founding.
-  FoundingState founding_state = FoundingState::kFounded;
+  RecoveryGeneration generation{};  // Of the group's latest bootstrap.
+  BootstrapState bootstrap_state = BootstrapState::kBootstrapped;
   // Holders keep the copies that the recovered shard does not know, until the operator discards
   // them.
   bool keeps_unknown_copies = false;
 
-  bool operator==(const GroupPlacement&) const = default;
+  bool operator==(const RaftGroupPlacement&) const = default;
 };
 
 // Outside kRunning, absent nodes are expected back: no node is declared dead, no voter is replaced,
@@ -102,9 +102,9 @@ struct StreamEntry {
   // A closure has added the entry, and no creation or update has set `options` yet.
   bool is_implicit = false;
   // A shard did not answer the creation's count of the versions that it would retire. Until an
-  // update with `force` sets a condition, each shard spares those that it had before. See
-  // Retention::SpareVersions.
-  bool spares_earlier_versions = false;
+  // update with `force` sets a condition, each shard exempts those that it had before. See
+  // Retention::ExemptVersions.
+  bool exempts_earlier_versions = false;
   Epoch closure_epoch{};  // Of the latest closure or reopening. 0 if an earlier build made it.
   // The tolerated_failures of the space from which the stream was copied, if that was lower. A
   // creation there stored this value as unset, and a restarted stage repeats that creation.
@@ -125,8 +125,8 @@ struct ClusterMap {
   uint32_t tolerated_failures = 0;
   FailureDomain failure_domain = FailureDomain::kHost;
   boost::container::flat_map<NodeId, NodeEntry> nodes;
-  GroupPlacement controller;
-  std::vector<GroupPlacement> shards;  // Indexed by GroupId. The count never changes.
+  RaftGroupPlacement controller;
+  std::vector<RaftGroupPlacement> shards;  // Indexed by RaftGroupId. The count never changes.
   std::map<std::string, StreamEntry, std::less<>> streams;
   SpacePhase phase = SpacePhase::kRunning;
   Epoch phase_epoch{};               // The epoch at which `phase` last changed; 0 if it never has.
@@ -149,20 +149,20 @@ struct ClusterMap {
   std::vector<NodeId> ListLiveNodes() const;
 
   // Requires at least one shard.
-  GroupId GetShard(std::string_view name) const;
+  RaftGroupId GetShard(std::string_view name) const;
   // True if a name that matches `pattern` can belong to `shard`.
-  bool CanMatch(std::string_view pattern, GroupId shard) const {
+  bool CanMatch(std::string_view pattern, RaftGroupId shard) const {
     return pattern.ends_with('*') || GetShard(pattern) == shard;
   }
   // Returns the controller, then the shards.
-  std::vector<GroupId> ListGroups() const;
-  bool HasGroup(GroupId group) const {
+  std::vector<RaftGroupId> ListRaftGroups() const;
+  bool HasRaftGroup(RaftGroupId group) const {
     return group == kControllerGroup || ToInteger(group) < shards.size();
   }
-  const GroupPlacement& GetPlacement(GroupId group) const;
-  GroupPlacement& GetPlacement(GroupId group);
+  const RaftGroupPlacement& GetPlacement(RaftGroupId group) const;
+  RaftGroupPlacement& GetPlacement(RaftGroupId group);
   // True if the active voters for which `has_failed(node, incarnation)` is false are no quorum.
-  bool HasLostQuorum(GroupId group,
+  bool HasLostQuorum(RaftGroupId group,
                      const std::function<bool(NodeId, Incarnation)>& has_failed) const;
 
   // `name` is an object name, a pattern or a stream. An undeclared stream has the default entry.
@@ -176,6 +176,6 @@ struct ClusterMap {
 };
 
 // Returns "the controller" or "directory shard 3", for messages.
-std::string DescribeGroup(GroupId group);
+std::string DescribeRaftGroup(RaftGroupId group);
 
 }  // namespace rostrum

@@ -22,7 +22,7 @@ inline constexpr Duration kMaxCutHoldTime = std::chrono::seconds(1);
 // One shard's part of a cut. A new leader keeps its pins, but fails the other requests with
 // kNotFound.
 struct ShardCut {
-  GroupId shard{};
+  RaftGroupId shard{};
   uint64_t id = 0;
   Duration log_time{};
 };
@@ -33,7 +33,7 @@ struct BeginCutRequest {
   static constexpr MessageType kType{Plane::kConsensus, "BeginCut"};
   using Reply = ShardCut;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   uint64_t attempt = 0;  // Random.
   Duration hold_time{};
   std::set<std::string> streams;  // Those to pin. Empty means all.
@@ -44,7 +44,7 @@ struct ConfirmCutRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ConfirmCut"};
   using Reply = bool;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   uint64_t cut_id = 0;
 };
 
@@ -54,7 +54,7 @@ struct ReadCutRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ReadCut"};
   using Reply = std::vector<Bytes>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   uint64_t cut_id = 0;
   uint64_t first_index = 0;
 };
@@ -77,7 +77,7 @@ struct RenewCutRequest {
   static constexpr MessageType kType{Plane::kConsensus, "RenewCut"};
   using Reply = ReplicaBytes;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   uint64_t cut_id = 0;
   Duration max_age{};
 };

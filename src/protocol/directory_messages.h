@@ -51,7 +51,7 @@ struct CommitRequest {
   static constexpr MessageType kType{Plane::kConsensus, "Commit"};
   using Reply = CommitReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   Epoch epoch{};  // The sender's map. The shard applies a map at least as new first.
   PutId put;
   NodeId coordinator{};
@@ -89,7 +89,7 @@ struct LookupRequest {
   static constexpr MessageType kType{Plane::kConsensus, "Lookup"};
   using Reply = VersionRecord;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string name;
   VersionSelector selector;
   Duration wait_time{};  // How long to wait for a version that has not been published.
@@ -107,7 +107,7 @@ struct ReadClockRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ReadClock"};
   using Reply = ShardClock;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   // The rollback that will use the clock. Subscriptions delay the versions that it will spare.
   std::optional<RollbackScope> rollback;
 };
@@ -117,7 +117,7 @@ struct AckRequest {
   static constexpr MessageType kType{Plane::kConsensus, "Ack"};
   using Reply = EmptyReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string name;
   std::string group;
   Version first_version = 0;
@@ -134,7 +134,7 @@ struct RetireRequest {
   static constexpr MessageType kType{Plane::kConsensus, "Retire"};
   using Reply = EmptyReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string name;
   Version version = 0;
   Epoch call_epoch{};
@@ -151,7 +151,7 @@ struct RetireAfterStepRequest {
 
   using Reply = std::optional<Cursor>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string pattern;
   int64_t step = 0;
   Duration call_log_time{};  // Versions that committed later are not retired.
@@ -164,7 +164,7 @@ struct ListRequest {
   static constexpr MessageType kType{Plane::kConsensus, "List"};
   using Reply = std::vector<VersionRecord>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string pattern;
   std::string start_after;
   uint32_t limit = 0;
@@ -175,7 +175,7 @@ struct AwaitEpochRequest {
   static constexpr MessageType kType{Plane::kConsensus, "AwaitEpoch"};
   using Reply = EmptyReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   Epoch epoch{};
 };
 
@@ -197,7 +197,7 @@ struct OfferReplicasRequest {
   // The refusal of a shard that has no record of the object, but may have lost it in a recovery.
   static constexpr Version kUnknownObject = 0;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   Epoch epoch{};
   std::vector<ReplicaOffer> offers;
   // The holder knows the decision on each of its claims below this generation. The shard fences
@@ -210,7 +210,7 @@ struct ReportBadReplicaRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ReportBadReplica"};
   using Reply = EmptyReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   ObjectId object;
   ReplicaId replica;
 };
@@ -269,7 +269,7 @@ struct ShardStatusRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ShardStatus"};
   using Reply = ShardStatus;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   Epoch epoch{};  // The counts reflect a map at least as new.
   std::vector<NodeId> silent_nodes;
 };

@@ -110,7 +110,7 @@ struct ReportMemberRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ReportMember"};
   using Reply = MemberAdvice;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string group;
   SubscriptionId member{};
   uint32_t attempt = 0;
@@ -125,7 +125,7 @@ struct ReportMemberRequest {
 struct RemoveMemberNotice {
   static constexpr MessageType kType{Plane::kConsensus, "RemoveMember"};
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string group;
   SubscriptionId member{};
   uint32_t attempt = 0;
@@ -136,7 +136,7 @@ struct SilentMemberNotice {
   static constexpr MessageType kType{Plane::kConsensus, "SilentMember"};
   static constexpr Duration kInterval = std::chrono::milliseconds(250);
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string group;
   SubscriptionId member{};
   NodeId node{};
@@ -151,7 +151,7 @@ struct PlanVersionRequest {
   static constexpr MessageType kType{Plane::kConsensus, "PlanVersion"};
   using Reply = std::optional<SubscriptionId>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string group;
   std::string name;
   ObjectId object;
@@ -165,7 +165,7 @@ struct IsAcknowledgedRequest {
   static constexpr MessageType kType{Plane::kConsensus, "IsAcknowledged"};
   using Reply = bool;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string name;
   std::string group;
   Version version = 0;
@@ -178,7 +178,7 @@ struct FindFinishedEventsRequest {
   static constexpr size_t kMaxEventCount = 1024;
   using Reply = std::vector<InFlightEvent>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string group;
   std::vector<InFlightEvent> events;
 };
@@ -205,7 +205,7 @@ struct DescribeGroupRequest {
   static constexpr MessageType kType{Plane::kConsensus, "DescribeGroup"};
   using Reply = GroupDescription;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string group;
 };
 
@@ -215,7 +215,7 @@ struct EvictMemberRequest {
   static constexpr MessageType kType{Plane::kConsensus, "EvictMember"};
   using Reply = EmptyReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string group;
   SubscriptionId member{};
   Duration wait_time{};

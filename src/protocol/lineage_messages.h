@@ -23,7 +23,7 @@ Status ValidateLineage(const Lineage& lineage);
 // The output for which an input is pinned. It may not have committed yet.
 struct PinOwner {
   ObjectId output;
-  GroupId shard{};
+  RaftGroupId shard{};
   ReplicaId claim;             // The only claim with which the output may commit without replicas.
   uint32_t replica_count = 0;  // The protection that the input must keep.
 };
@@ -40,7 +40,7 @@ struct PinInputRequest {
   static constexpr MessageType kType{Plane::kConsensus, "PinInput"};
   using Reply = PinInputReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   Epoch epoch{};
   VersionReference input;
   PinOwner owner;
@@ -62,7 +62,7 @@ struct ResolvePinsRequest {
     bool requires_release = false;  // The input has retired or is lost.
   };
 
-  GroupId shard{};
+  RaftGroupId shard{};
   Epoch epoch{};
   std::vector<Query> queries;
 };
@@ -71,7 +71,7 @@ struct RecipeStatusRequest {
   static constexpr MessageType kType{Plane::kConsensus, "RecipeStatus"};
   using Reply = RecipeStatus;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string recipe;
 };
 
@@ -99,9 +99,9 @@ struct ReportDependentsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ReportDependents"};
   using Reply = RecipeStatus;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string recipe;
-  GroupId output_shard{};
+  RaftGroupId output_shard{};
   std::vector<RecipeJob> dependents;  // At most one of each stream.
 };
 
@@ -127,7 +127,7 @@ struct RegenerateRequest {
   static constexpr MessageType kType{Plane::kConsensus, "Regenerate"};
   using Reply = JobResult;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   RecipeJob job;
   std::set<WorkerId> mismatched_workers;  // From the last result. They do not run the job again.
   // Concurrent requests with one id share a success. A new id asks for another execution.
@@ -138,7 +138,7 @@ struct RegenerateRequest {
 struct SampleNotice {
   static constexpr MessageType kType{Plane::kConsensus, "Sample"};
 
-  GroupId shard{};
+  RaftGroupId shard{};
   RecipeJob job;
   NodeId producer_node{};
   ClientId producer{};
@@ -155,7 +155,7 @@ struct AssessRecipeRequest {
   static constexpr MessageType kType{Plane::kConsensus, "AssessRecipe"};
   using Reply = RecipeAssessment;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string recipe;
   std::string stream;
   ClientId producer{};
@@ -198,7 +198,7 @@ struct ReportWorkerRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ReportWorker"};
   using Reply = WorkerInstruction;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   WorkerReport report;
   std::optional<NodeId> node;  // Empty if no node is known to share the worker's host.
 };

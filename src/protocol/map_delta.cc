@@ -41,8 +41,8 @@ MapDelta ComputeMapDelta(const ClusterMap& base, const ClusterMap& target) {
   for (const auto& [stream, entry] : base.streams) {
     if (!target.streams.contains(stream)) delta.removed_streams.push_back(stream);
   }
-  for (const GroupId group : target.ListGroups()) {
-    if (!base.HasGroup(group) || base.GetPlacement(group) != target.GetPlacement(group)) {
+  for (const RaftGroupId group : target.ListRaftGroups()) {
+    if (!base.HasRaftGroup(group) || base.GetPlacement(group) != target.GetPlacement(group)) {
       delta.changed_placements.emplace(group, target.GetPlacement(group));
     }
   }
@@ -64,7 +64,7 @@ bool ApplyMapDelta(ClusterMap& map, const MapDelta& delta) {
   for (const std::string& stream : delta.removed_streams) map.streams.erase(stream);
   for (const auto& [group, placement] : delta.changed_placements) {
     if (ToInteger(group) == map.shards.size()) map.shards.emplace_back();
-    if (map.HasGroup(group)) map.GetPlacement(group) = placement;
+    if (map.HasRaftGroup(group)) map.GetPlacement(group) = placement;
   }
   return true;
 }

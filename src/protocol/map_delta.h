@@ -14,7 +14,7 @@ struct MapDelta {
   Epoch base_epoch{};
   // The newer map with only its changed nodes and streams, and without its placements.
   ClusterMap changes;
-  std::map<GroupId, GroupPlacement> changed_placements;
+  std::map<RaftGroupId, RaftGroupPlacement> changed_placements;
   std::vector<std::string> removed_streams;
 };
 

@@ -13,7 +13,7 @@ struct RestoreNameBatchRequest {
   static constexpr MessageType kType{Plane::kConsensus, "RestoreNameBatch"};
   using Reply = std::vector<Status>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::vector<RestoreNameRequest> requests;
 };
 

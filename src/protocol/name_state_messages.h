@@ -44,7 +44,7 @@ struct ListNameStatesRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ListNameStates"};
   using Reply = NameStatePage;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string pattern;
   std::string start_after;
 };
@@ -55,7 +55,7 @@ struct RestoreNameRequest {
   static constexpr MessageType kType{Plane::kConsensus, "RestoreName"};
   using Reply = EmptyReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string name;
   Version expected_version = 0;
   Version latest_version = 0;

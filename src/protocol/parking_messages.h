@@ -23,7 +23,7 @@ struct ParkVersionRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ParkVersion"};
   using Reply = EmptyReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   ParkedVersion parked;
   Epoch call_epoch{};
 };
@@ -33,7 +33,7 @@ struct RetryParkedRequest {
   static constexpr MessageType kType{Plane::kConsensus, "RetryParked"};
   using Reply = uint64_t;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string group;
   std::string name;
 };

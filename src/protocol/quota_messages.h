@@ -17,7 +17,7 @@ struct ChargeQuotaRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ChargeQuota"};
   using Reply = uint64_t;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   Epoch epoch{};
   ObjectId charge_id;
   std::string name;
@@ -25,14 +25,14 @@ struct ChargeQuotaRequest {
   uint64_t refused_token = 0;  // That of a commit which the name's shard did not accept.
 };
 
-// From the leader of `ledger_shard` to that of each shard. It invalidates the earlier token of that
-// ledger, and returns a new one once every commit that has used an earlier one is applied.
+// From the leader of `quota_shard` to that of each shard. It invalidates the earlier token of that
+// quota table, and returns a new one once every commit that has used an earlier one is applied.
 struct RenewQuotaTokenRequest {
   static constexpr MessageType kType{Plane::kConsensus, "RenewQuotaToken"};
   using Reply = uint64_t;
 
-  GroupId shard{};
-  GroupId ledger_shard{};
+  RaftGroupId shard{};
+  RaftGroupId quota_shard{};
   uint64_t renewal_id = 0;  // A repetition of the latest request gets the same token.
 };
 
@@ -41,7 +41,7 @@ struct ReleaseQuotaRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ReleaseQuota"};
   using Reply = EmptyReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   ObjectId charge_id;
 };
 

@@ -12,8 +12,8 @@ namespace rostrum {
 
 // Numbers the recoveries of a space from 1.
 enum class RecoveryGeneration : uint32_t {};
-// The generation of the latest founding of each group that has been recovered.
-using GroupGenerations = std::map<GroupId, RecoveryGeneration>;
+// The generation of the latest bootstrap of each group that has been recovered.
+using RaftGroupGenerations = std::map<RaftGroupId, RecoveryGeneration>;
 
 // Terms, epochs and version numbers carry the generation above this many bits.
 inline constexpr int kRecoveryGenerationShift = 40;

@@ -15,15 +15,15 @@
 namespace rostrum {
 
 // A group whose running members cannot elect a leader.
-struct LostGroup {
-  GroupId group{};
+struct LostRaftGroup {
+  RaftGroupId group{};
   std::vector<NodeId> missing_voters;  // They are not running, or cannot write.
-  std::string founder;       // The name of the node with the most up-to-date surviving log.
-  uint64_t entry_count = 0;  // Of that log.
+  std::string bootstrap_voter;  // The name of the node with the most up-to-date surviving log.
+  uint64_t entry_count = 0;     // Of that log.
 };
 
 struct RecoveryPlan {
-  std::vector<LostGroup> lost_groups;
+  std::vector<LostRaftGroup> lost_groups;
   RecoveryGeneration last_generation{};  // The highest that a running node knows.
   std::set<NodeId> inspected_nodes;
   // No group is intact, so all surviving logs may lack an acknowledged stream change.
@@ -40,16 +40,16 @@ struct PlanRecoveryRequest {
   Duration timeout{};
 };
 
-// Founds every lost group again in `generation`, which no other request may have used. Returns
+// Bootstraps every lost group again in `generation`, which no other request may have used. Returns
 // those groups once they serve requests.
 struct RecoverRequest {
   static constexpr MessageType kType{Plane::kSession, "session.Recover"};
-  using Reply = std::vector<LostGroup>;
+  using Reply = std::vector<LostRaftGroup>;
 
   RecoveryGeneration generation{};
   Duration timeout{};
-  // If set, the request fails with kLost instead of founding any other group.
-  std::optional<std::set<GroupId>> accepted_groups;
+  // If set, the request fails with kLost instead of bootstrap any other group.
+  std::optional<std::set<RaftGroupId>> accepted_groups;
 };
 
 struct DiscardUnknownCopiesRequest {

@@ -28,7 +28,7 @@ struct RegisterReaderRequest {
   uint32_t sample_size = 0;
 };
 
-// Numbers the equal runs of chunks that transfer/relay/piece_layout.h defines.
+// Numbers the equal ranges of chunks that transfer/relay/piece_layout.h defines.
 using PieceIndex = uint16_t;
 
 struct PieceGrant {

@@ -29,7 +29,7 @@ struct GetRunRequest {
   static constexpr MessageType kType{Plane::kConsensus, "GetRun"};
   using Reply = RunState;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string stream;
 };
 
@@ -41,7 +41,7 @@ struct BeginRunRequest {
   static constexpr MessageType kType{Plane::kConsensus, "BeginRun"};
   using Reply = std::optional<Run>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string stream;
   uint64_t name_count = 0;
   uint64_t token = 0;
@@ -55,7 +55,7 @@ struct RollBackRequest {
   static constexpr MessageType kType{Plane::kConsensus, "RollBack"};
   using Reply = EmptyReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string pattern;
   int64_t step = 0;
   std::vector<ShardClock> clocks;  // Versions that committed after these are not retired.
@@ -65,7 +65,7 @@ struct FindCompleteStepRequest {
   static constexpr MessageType kType{Plane::kConsensus, "FindCompleteStep"};
   using Reply = std::optional<int64_t>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string pattern;
   uint64_t name_count = 0;
   Epoch epoch{};  // The answer reflects a map at least as new.
@@ -77,7 +77,7 @@ struct ReportStepsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ReportSteps"};
   using Reply = EmptyReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string stream;
 };
 
@@ -98,7 +98,7 @@ struct SyncRunRecordReply {
   RunId last_deleted_run = 0;  // The highest id that ended with a deletion of the stream.
   std::optional<int64_t> max_pending_step;
   std::optional<Epoch> closure_epoch;  // Set if the stream is closed in the shard's map.
-  NameCensus census;
+  NameStatistics name_statistics;
 };
 
 // Returns once the shard has applied `record` or a newer one, and finished its rollback.
@@ -106,7 +106,7 @@ struct SyncRunRecordRequest {
   static constexpr MessageType kType{Plane::kConsensus, "SyncRunRecord"};
   using Reply = SyncRunRecordReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string stream;
   Epoch epoch{};  // The shard first applies this map, and refuses if it deleted the stream later.
   RunRecord record;
@@ -146,7 +146,7 @@ struct CountStepsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "CountSteps"};
   using Reply = StepCounts;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::vector<std::string> patterns;  // No name matches two of them.
   int64_t max_step = kMaxStep;
   uint32_t limit = 0;
@@ -168,7 +168,7 @@ struct ListPinnedInputsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ListPinnedInputs"};
   using Reply = std::optional<std::map<ObjectId, std::string>>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   ObjectId object;
 };
 
@@ -189,7 +189,7 @@ struct CountPublishersRequest {
   static constexpr MessageType kType{Plane::kConsensus, "CountPublishers"};
   using Reply = PublisherCounts;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string pattern;
   std::vector<int64_t> steps;
   std::string start_after;

@@ -45,7 +45,7 @@ struct RunDefinition {
 };
 
 // One shard's evidence of how many names the current run has, besides its pending steps.
-struct NameCensus {
+struct NameStatistics {
   uint64_t recurring_name_count = 0;  // The names that have put more than one step.
   // By step, the number of names that had put it when it completed. It has the latest
   // RunRecord::completed_steps, and all since the run's name_count was found to be exceeded.

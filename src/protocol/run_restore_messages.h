@@ -36,7 +36,7 @@ struct RestoreRunsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "RestoreRuns"};
   using Reply = EmptyReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string stream;
   Epoch call_epoch{};
   // Later commits belong to the last of these, although they name no run.

@@ -278,7 +278,7 @@ struct StreamRegistration {};
 // Ends an import or a restore: applies `update`, and then sets these fields of the StreamEntry.
 struct StreamRestoration {
   StreamUpdate update;
-  bool spares_earlier_versions = false;
+  bool exempts_earlier_versions = false;
   std::optional<uint32_t> source_tolerated_failures;
 };
 // StreamOptions creates the stream.

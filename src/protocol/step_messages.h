@@ -66,7 +66,7 @@ struct ReadStepsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ReadSteps"};
   using Reply = ReadStepsReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string stream;
   Epoch epoch{};  // The shard first applies this map.
   int64_t min_step = kMinStep;
@@ -87,7 +87,7 @@ struct AwaitStepsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "AwaitSteps"};
   using Reply = EmptyReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string stream;
   Revision known_revision = 0;
   Duration wait_time{};
@@ -98,9 +98,9 @@ struct ReportStepCountRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ReportStepCount"};
   using Reply = EmptyReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string stream;
-  GroupId source_shard{};
+  RaftGroupId source_shard{};
   RunId run = 0;
   int64_t step = 0;
   uint64_t name_count = 0;
@@ -121,7 +121,7 @@ struct LeaseStepsRequest {
     uint64_t table_id = 0;
   };
 
-  GroupId shard{};
+  RaftGroupId shard{};
   Epoch epoch{};  // The request fails with kNotFound if the stream was deleted after it.
   StepGroupMemberId member;
   std::vector<StepKey> held_steps;
@@ -147,7 +147,7 @@ struct ReportReaderRequest {
     std::optional<LostNames> lost_names;
   };
 
-  GroupId shard{};
+  RaftGroupId shard{};
   Epoch epoch{};  // As in LeaseStepsRequest.
   StepGroupMemberId member;
   uint32_t rank = 0;

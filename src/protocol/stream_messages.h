@@ -46,7 +46,7 @@ struct CountReleasedVersionsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "CountReleasedVersions"};
   using Reply = ReleasedVersionCount;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string stream;
   StreamOptions options;
   StreamOptions new_options;
@@ -61,7 +61,7 @@ struct SampleNamesRequest {
   static constexpr size_t kMaxNameCount = 256;
   using Reply = std::vector<std::string>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string pattern;
 };
 

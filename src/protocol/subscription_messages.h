@@ -47,7 +47,7 @@ struct ResolveStartRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ResolveStart"};
   using Reply = ResolveStartReply;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::vector<std::string> patterns;
   StartPosition start = StartPosition::kEarliest;
   NameCursor cursor;  // Empty for the first page.
@@ -59,7 +59,7 @@ struct FindUndeletedStreamsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "FindUndeletedStreams"};
   using Reply = std::vector<std::string>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::vector<std::string> patterns;
   Epoch start_epoch{};
   Epoch min_epoch{};  // The shard answers once it has applied this.
@@ -93,7 +93,7 @@ struct RegisterSubscriberRequest {
   static constexpr MessageType kType{Plane::kConsensus, "RegisterSubscriber"};
   using Reply = SubscriberToken;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   SubscriptionSpec spec;
   uint64_t sequence = 0;
   NodeId node{};
@@ -118,7 +118,7 @@ struct FailedDelivery {
 struct UnregisterSubscriberNotice {
   static constexpr MessageType kType{Plane::kConsensus, "UnregisterSubscriber"};
 
-  GroupId shard{};
+  RaftGroupId shard{};
   SubscriptionId subscription{};
   uint32_t attempt = 0;
   std::vector<FailedDelivery> failures;
@@ -217,7 +217,7 @@ struct FetchEventsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "FetchEvents"};
   using Reply = EventBatch;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   SubscriptionId subscription{};
   SubscriberToken token{};
   uint64_t sequence = 0;  // A request supersedes those with a lower sequence.
@@ -241,7 +241,7 @@ struct FindConsumersRequest {
   static constexpr MessageType kType{Plane::kConsensus, "FindConsumers"};
   using Reply = std::vector<NodeId>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string name;
   uint64_t size = 0;
   NodeId producer{};

@@ -22,7 +22,7 @@ struct ListVersionsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ListVersions"};
   using Reply = VersionPage<VersionRecord>;
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string pattern;
   bool omits_live_versions = false;
   ScanCursor cursor;
@@ -36,7 +36,7 @@ struct RetireLostVersionsRequest {
     std::optional<ScanCursor> next_cursor;  // Empty after the last step.
   };
 
-  GroupId shard{};
+  RaftGroupId shard{};
   std::string pattern;
   ScanCursor cursor;
   Duration call_log_time{};  // Versions that committed later are not retired.

@@ -48,7 +48,7 @@ void Core::SetCanLead(bool can_lead, TimePoint now) {
   if (std::exchange(can_lead_, can_lead) == can_lead || leader_) return;
   if (leader_node_) {
     SendAppendReply();
-  } else if (can_lead && (HasLog() || refounding_payload_)) {
+  } else if (can_lead && (HasLog() || rebootstrap_payload_)) {
     // A pre-vote cannot disrupt a leader, so a restarted member need not wait for its heartbeat.
     deadline_ = std::min(deadline_, now + GetCandidacyDelay());
   }
@@ -91,7 +91,7 @@ void Core::Tick(TimePoint now) {
     deadline_ = now + GetHeartbeatInterval() + GetCandidacyDelay();
   } else if (CanAttemptRecovery()) {
     StartElection(ElectionKind::kRecovery);
-  } else if (can_lead_ && (HasLog() || founding_configuration_)) {
+  } else if (can_lead_ && (HasLog() || bootstrap_configuration_)) {
     StartPreVote();
   } else {
     leader_node_.reset();
@@ -234,12 +234,13 @@ void Core::HandleMessage(MemberId sender, AppendRequest& request) {
     has_diverged_ = true;
     return;
   }
-  // Only the vote for a founder shows that its log contains this member's committed entries.
+  // Only the vote for a bootstrap voter shows that its log contains this member's committed
+  // entries.
   if (state_.hard_state.vote != sender) DiscardEarlierGeneration(term());
   votes_.reset();
   pre_votes_.reset();
-  founding_configuration_.reset();
-  refounding_payload_.reset();
+  bootstrap_configuration_.reset();
+  rebootstrap_payload_.reset();
   leader_node_ = sender.node;
   leader_contact_time_ = now_;
   const std::pair position(term(), log().GetLastPosition());
@@ -322,8 +323,8 @@ void Core::SendAppendReply() {
 
 void Core::EnterTerm(Term term) {
   if (GetRecoveryGeneration(term) > GetRecoveryGeneration(state_.hard_state.term)) {
-    founding_configuration_.reset();
-    refounding_payload_.reset();
+    bootstrap_configuration_.reset();
+    rebootstrap_payload_.reset();
   }
   state_.hard_state.term = term;
   state_.hard_state.vote = {};
@@ -350,7 +351,8 @@ void Core::StartPreVote() {
   RequestVotes(true);
   // A member that is fenced, or has not rebuilt its erased log, cannot stand. It asks only for a
   // RemovalNotice.
-  if (log().GetLastPosition() < GetVotingPosition() || (IsFenced() && !refounding_payload_)) return;
+  if (log().GetLastPosition() < GetVotingPosition() || (IsFenced() && !rebootstrap_payload_))
+    return;
   AddOwnVote(pre_votes_);
   CountVotes();
 }
@@ -367,11 +369,11 @@ void Core::StartElection(ElectionKind kind) {
 }
 
 void Core::AddOwnVote(std::optional<VoteTally>& tally) const {
-  tally.emplace().AddVote(self(), hard_state().is_stale && !IsFounding());
+  tally.emplace().AddVote(self(), hard_state().is_stale && !IsBootstrapping());
 }
 
 void Core::RequestVotes(bool is_pre_vote) {
-  const Configuration& configuration = GetElectorate();
+  const Configuration& configuration = GetVotingConfiguration();
   boost::container::flat_set<NodeId> nodes;
   for (const MemberId& voter : configuration.voters) nodes.insert(voter.node);
   for (const MemberId& voter : configuration.previous_voters) nodes.insert(voter.node);
@@ -388,17 +390,17 @@ void Core::CountVotes() {
   if (!IsHardStateDurable()) return;
   const uint32_t failures = state_.options.tolerated_failures;
   const bool counts_restarted_members = votes_ && election_kind_ == ElectionKind::kRecovery;
-  if (votes_ && votes_->HasQuorum(GetElectorate(), failures)) {
+  if (votes_ && votes_->HasQuorum(GetVotingConfiguration(), failures)) {
     BecomeLeader(NoOperation{});
   } else if (auto recovery =
                  counts_restarted_members ? FindRecoveryConfiguration(*votes_) : std::nullopt) {
     BecomeLeader(std::move(*recovery));
-  } else if (pre_votes_ && pre_votes_->HasQuorum(GetElectorate(), failures)) {
+  } else if (pre_votes_ && pre_votes_->HasQuorum(GetVotingConfiguration(), failures)) {
     StartElection(ElectionKind::kOrdinary);
   } else if (CanAttemptRecovery()) {
     // Unless every voter has answered, the remaining replies get one interval to arrive.
     deadline_ = std::min(deadline_, now_ + GetHeartbeatInterval());
-    if (pre_votes_->IsUnanimous(GetElectorate())) StartElection(ElectionKind::kRecovery);
+    if (pre_votes_->IsUnanimous(GetVotingConfiguration())) StartElection(ElectionKind::kRecovery);
   }
 }
 
@@ -406,28 +408,29 @@ void Core::CountVotes() {
 // does not enlarge the quorum even briefly. A unanimous recovery at least finds the longest log.
 bool Core::CanAttemptRecovery() const {
   return pre_votes_ &&
-         (attempt_count_ >= kMinRecoveryAttemptCount || pre_votes_->IsUnanimous(GetElectorate())) &&
+         (attempt_count_ >= kMinRecoveryAttemptCount ||
+          pre_votes_->IsUnanimous(GetVotingConfiguration())) &&
          FindRecoveryConfiguration(*pre_votes_);
 }
 
 std::optional<Configuration> Core::FindRecoveryConfiguration(const VoteTally& tally) const {
-  // Founding a group is a recovery in which every disk may be empty, so it needs every vote. No
-  // node with a log or a vote floor grants one to an empty log.
-  const uint32_t failures =
-      IsFounding() ? GetElectorate().voters.size() : state_.options.tolerated_failures;
-  return tally.FindRecoveryConfiguration(GetElectorate(), failures);
+  // Bootstrapping a group is a recovery in which every disk may be empty, so it needs every vote.
+  // No node with a log or a vote floor grants one to an empty log.
+  const uint32_t failures = IsBootstrapping() ? GetVotingConfiguration().voters.size()
+                                              : state_.options.tolerated_failures;
+  return tally.FindRecoveryConfiguration(GetVotingConfiguration(), failures);
 }
 
-const Configuration& Core::GetElectorate() const {
-  return IsFounding() ? *founding_configuration_ : log().GetConfiguration();
+const Configuration& Core::GetVotingConfiguration() const {
+  return IsBootstrapping() ? *bootstrap_configuration_ : log().GetConfiguration();
 }
 
 void Core::BecomeLeader(Entry::Payload first_payload) {
-  if (refounding_payload_)
-    RewriteUncommittedEntries(*std::exchange(refounding_payload_, std::nullopt));
+  if (rebootstrap_payload_)
+    RewriteUncommittedEntries(*std::exchange(rebootstrap_payload_, std::nullopt));
   votes_.reset();
   pre_votes_.reset();
-  founding_configuration_.reset();
+  bootstrap_configuration_.reset();
   attempt_count_ = 0;
   transfer_attempt_count_ = 0;
   leader_node_ = self().node;

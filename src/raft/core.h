@@ -43,9 +43,9 @@ class Core {
 
   // These implement the methods of Group.
   void Bootstrap(TimePoint now);
-  void Refound(std::optional<Bytes> first_command, TimePoint now);
-  // Call it before Refound. If no entry is known to be committed, those through the last command
-  // that satisfies `is_committed` are.
+  void Rebootstrap(std::optional<Bytes> first_command, TimePoint now);
+  // Call it before Rebootstrap. If no entry is known to be committed, those through the last
+  // command that satisfies `is_committed` are.
   void InferCommitIndex(const std::function<bool(ByteView)>& is_committed);
   void SetPlacement(Placement placement);
   // Advances the election if the placement suspects the leader.
@@ -94,12 +94,12 @@ class Core {
   void CountVotes();
   bool CanAttemptRecovery() const;
   std::optional<Configuration> FindRecoveryConfiguration(const VoteTally& tally) const;
-  const Configuration& GetElectorate() const;
+  const Configuration& GetVotingConfiguration() const;
   void BecomeLeader(Entry::Payload first_payload);
 
-  // These are in core_founding.cc.
-  bool IsFounding() const;
-  Configuration MakeFoundingConfiguration() const;
+  // These are in core_bootstrap.cc.
+  bool IsBootstrapping() const;
+  Configuration MakeBootstrapConfiguration() const;
   RecoveryGeneration GetLogGeneration() const;
   bool IsFenced() const;
   LogIndex GetKnownCommitIndex() const;
@@ -156,9 +156,10 @@ class Core {
   // A candidate keeps counting votes during its next pre-vote, so slow disks cause no livelock.
   std::optional<VoteTally> pre_votes_;
   std::optional<VoteTally> votes_;
-  std::optional<Configuration> founding_configuration_;  // Its members have no nonce.
-  std::optional<Entry::Payload> refounding_payload_;  // Set from Refound until its election ends.
-  LogIndex voters_commit_index_{};  // The highest that a vote for the refounding has reported.
+  std::optional<Configuration> bootstrap_configuration_;  // Its members have no nonce.
+  std::optional<Entry::Payload>
+      rebootstrap_payload_;         // Set from Rebootstrap until its election ends.
+  LogIndex voters_commit_index_{};  // The highest that a vote for the rebootstrap has reported.
   ElectionKind election_kind_ = ElectionKind::kOrdinary;
   uint32_t attempt_count_ = 0;
   // The transfers to this member since it last won an election.

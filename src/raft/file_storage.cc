@@ -51,7 +51,7 @@ class FileStorage : public Storage {
     const Result<std::vector<uint64_t>> numbers = ListNumberedFiles(directory_, kGroupPrefix);
     if (!numbers.ok()) return creation.ok() ? numbers.status() : creation;
     for (const uint64_t number : *numbers) {
-      const auto group = static_cast<GroupId>(number);
+      const auto group = static_cast<RaftGroupId>(number);
       const Status status = LoadGroup(group);
       if (status.code() == ErrorCode::kIoError) {
         stored_groups_[group] = {
@@ -67,11 +67,11 @@ class FileStorage : public Storage {
     return {};
   }
 
-  std::map<GroupId, StoredGroup> TakeStoredGroups() override {
+  std::map<RaftGroupId, StoredGroup> TakeStoredGroups() override {
     return std::exchange(stored_groups_, {});
   }
 
-  Task<Status> WriteLog(GroupId group, std::shared_ptr<const LogWrite> write) override {
+  Task<Status> WriteLog(RaftGroupId group, std::shared_ptr<const LogWrite> write) override {
     on_log_write_();
     GroupFiles& files = GetFiles(group);
     return files.log_thread.Run(loop_, [this, &files, write = std::move(write)] {
@@ -83,25 +83,25 @@ class FileStorage : public Storage {
     });
   }
 
-  void ReleaseLog(GroupId group, LogIndex index) override {
+  void ReleaseLog(RaftGroupId group, LogIndex index) override {
     GroupFiles& files = GetFiles(group);
     files.log_thread.Post([&files, index] { files.DeleteSegments(index); });
   }
 
-  Task<Status> WriteSnapshotPart(GroupId group, uint32_t part_index, Bytes part) override {
+  Task<Status> WriteSnapshotPart(RaftGroupId group, uint32_t part_index, Bytes part) override {
     GroupFiles& files = GetFiles(group);
     return files.snapshot_thread.Run(loop_, [&files, part_index, part = std::move(part)] {
       return files.snapshot.WritePart(part_index, part);
     });
   }
 
-  Task<Status> CommitSnapshot(GroupId group, SnapshotMetadata metadata) override {
+  Task<Status> CommitSnapshot(RaftGroupId group, SnapshotMetadata metadata) override {
     GroupFiles& files = GetFiles(group);
     return files.snapshot_thread.Run(
         loop_, [&files, metadata] { return files.snapshot.Commit(metadata); });
   }
 
-  Task<Result<Bytes>> ReadSnapshotPart(GroupId group, LogIndex snapshot_index,
+  Task<Result<Bytes>> ReadSnapshotPart(RaftGroupId group, LogIndex snapshot_index,
                                        uint32_t part_index) override {
     GroupFiles& files = GetFiles(group);
     return files.snapshot_thread.Run(loop_, [&files, snapshot_index, part_index] {
@@ -109,7 +109,7 @@ class FileStorage : public Storage {
     });
   }
 
-  Task<Status> VerifyFiles(GroupId group) override {
+  Task<Status> VerifyFiles(RaftGroupId group) override {
     GroupFiles& files = GetFiles(group);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await VerifyLog(files));
     co_return co_await VerifySnapshot(group, files);
@@ -120,11 +120,11 @@ class FileStorage : public Storage {
     return Sleep(loop_, loop_.GetTimeUntil(last_turn_time_));
   }
 
-  Task<Status> RunInBackground(GroupId group, std::function<Status()> job) override {
+  Task<Status> RunInBackground(RaftGroupId group, std::function<Status()> job) override {
     return GetFiles(group).snapshot_thread.Run(loop_, std::move(job));
   }
 
-  void ReleaseInBackground(GroupId group, std::shared_ptr<void> object) override {
+  void ReleaseInBackground(RaftGroupId group, std::shared_ptr<void> object) override {
     GetFiles(group).snapshot_thread.Post(
         [object = std::move(object)]() mutable { object.reset(); });
   }
@@ -151,7 +151,7 @@ class FileStorage : public Storage {
     co_return Status();
   }
 
-  Task<Status> VerifySnapshot(GroupId group, GroupFiles& files) {
+  Task<Status> VerifySnapshot(RaftGroupId group, GroupFiles& files) {
     auto check =
         files.snapshot_thread.Run(loop_, [&files] { return files.snapshot.VerifyFooter(); });
     const Result<SnapshotMetadata> snapshot = co_await check;
@@ -165,7 +165,7 @@ class FileStorage : public Storage {
     co_return Status();
   }
 
-  Status LoadGroup(GroupId group) {
+  Status LoadGroup(RaftGroupId group) {
     GroupFiles& files = GetFiles(group);
     Result<SnapshotMetadata> snapshot = files.snapshot.Load();
     ROSTRUM_RETURN_IF_ERROR(snapshot);
@@ -176,11 +176,11 @@ class FileStorage : public Storage {
     return SyncDirectory(GetDirectory(group));
   }
 
-  std::filesystem::path GetDirectory(GroupId group) const {
+  std::filesystem::path GetDirectory(RaftGroupId group) const {
     return directory_ / fmt::format("{}{}", kGroupPrefix, ToInteger(group));
   }
 
-  GroupFiles& GetFiles(GroupId group) {
+  GroupFiles& GetFiles(RaftGroupId group) {
     const auto entry = groups_.find(group);
     if (entry != groups_.end()) return entry->second;
     return groups_.try_emplace(group, GetDirectory(group), reclaimer_).first->second;
@@ -190,10 +190,10 @@ class FileStorage : public Storage {
   std::filesystem::path directory_;
   std::function<void()> on_log_write_;
   std::function<bool()> free_space_;
-  std::map<GroupId, StoredGroup> stored_groups_;
+  std::map<RaftGroupId, StoredGroup> stored_groups_;
   TimePoint last_turn_time_;
   FileReclaimer reclaimer_;
-  std::map<GroupId, GroupFiles> groups_;
+  std::map<RaftGroupId, GroupFiles> groups_;
 };
 
 }  // namespace

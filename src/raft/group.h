@@ -131,10 +131,11 @@ class Group {
   // Creates the group on the nodes of the current placement, which must include this one, once all
   // of them have confirmed that they have no log of it. It is therefore safe to repeat.
   virtual void Bootstrap() = 0;
-  // Founds the placement's generation from this member's log, once all nodes of the placement have
-  // confirmed that theirs are not more up to date. `first_command` is inserted before the entries
-  // that are not known to be committed. It is safe to repeat, but only on one node per generation.
-  virtual void Refound(std::optional<Bytes> first_command) = 0;
+  // Bootstraps the placement's generation from this member's log, once all nodes of the placement
+  // have confirmed that theirs are not more up to date. `first_command` is inserted before the
+  // entries that are not known to be committed. It is safe to repeat, but only on one node per
+  // generation.
+  virtual void Rebootstrap(std::optional<Bytes> first_command) = 0;
 
   // While it leads, this member adds, promotes and removes members one at a time until the voters
   // are the running processes of `placement.voters`, then transfers leadership if necessary.

@@ -22,7 +22,7 @@ struct FinalState {
   LogPosition last;
 };
 
-using ShutdownRecord = std::map<GroupId, FinalState>;
+using ShutdownRecord = std::map<RaftGroupId, FinalState>;
 
 // Connects a state machine to a Member for as long as it exists.
 class OpenMember : public Group {
@@ -33,8 +33,8 @@ class OpenMember : public Group {
   ~OpenMember() override { member_.DetachStateMachine(); }
 
   void Bootstrap() override { member_.Bootstrap(); }
-  void Refound(std::optional<Bytes> first_command) override {
-    member_.Refound(std::move(first_command));
+  void Rebootstrap(std::optional<Bytes> first_command) override {
+    member_.Rebootstrap(std::move(first_command));
   }
   void SetPlacement(Placement placement) override { member_.SetPlacement(std::move(placement)); }
   Task<Result<Bytes>> Propose(Bytes command) override {
@@ -67,15 +67,15 @@ class RpcHost : public Host {
     handlers_.Register(this, &RpcHost::HandleSnapshotPart);
   }
 
-  std::vector<GroupId> ListStoredGroups() const override {
-    std::vector<GroupId> groups;
+  std::vector<RaftGroupId> ListStoredGroups() const override {
+    std::vector<RaftGroupId> groups;
     for (const auto& [group, member] : members_) {
       if (member.core().HasLog()) groups.push_back(group);
     }
     return groups;
   }
 
-  std::unique_ptr<Group> OpenGroup(GroupId group, StateMachine& state_machine) override {
+  std::unique_ptr<Group> OpenGroup(RaftGroupId group, StateMachine& state_machine) override {
     return std::make_unique<OpenMember>(GetMember(group), state_machine);
   }
 
@@ -88,15 +88,15 @@ class RpcHost : public Host {
     return storage_.GetFault();
   }
 
-  std::map<GroupId, MemberSummary> SummarizeMembers() const override {
-    std::map<GroupId, MemberSummary> summaries;
+  std::map<RaftGroupId, MemberSummary> SummarizeMembers() const override {
+    std::map<RaftGroupId, MemberSummary> summaries;
     for (const auto& [group, member] : members_) {
       if (member.failure().ok()) summaries[group] = member.core().Summarize();
     }
     return summaries;
   }
 
-  Status VisitUnappliedCommands(GroupId group,
+  Status VisitUnappliedCommands(RaftGroupId group,
                                 const std::function<void(ByteView)>& visit) const override {
     const auto member = members_.find(group);
     if (member == members_.end() || !member->second.failure().ok()) return {};
@@ -125,7 +125,7 @@ class RpcHost : public Host {
 
   MemberId MakeMemberId() { return {rpc_.local_node(), rpc_.loop().GenerateRandom() | 1}; }
 
-  Member& AddMember(GroupId group, MemberId id, StoredGroup stored) {
+  Member& AddMember(RaftGroupId group, MemberId id, StoredGroup stored) {
     const Status load_error = stored.load_error;
     Member& member =
         members_.try_emplace(group, rpc_, storage_, options_, group, id, std::move(stored))
@@ -139,7 +139,7 @@ class RpcHost : public Host {
     return member;
   }
 
-  Member& GetMember(GroupId group) {
+  Member& GetMember(RaftGroupId group) {
     const auto entry = members_.find(group);
     return entry == members_.end() ? AddMember(group, MakeMemberId(), {}) : entry->second;
   }
@@ -162,7 +162,7 @@ class RpcHost : public Host {
   MonitoredStorage storage_;
   const HostOptions options_;
   bool is_stopped_ = false;
-  std::map<GroupId, Member> members_;
+  std::map<RaftGroupId, Member> members_;
   RpcHandlers handlers_;
 };
 

@@ -21,21 +21,21 @@ class Host {
 
   // The groups for which this node has a log. Their services must open them, so that a group that
   // lost its majority to restarts can recover.
-  virtual std::vector<GroupId> ListStoredGroups() const = 0;
+  virtual std::vector<RaftGroupId> ListStoredGroups() const = 0;
 
   // The member is passive until Bootstrap, a recovery or the group's leader gives it a role.
   // `state_machine` must be empty.
-  virtual std::unique_ptr<Group> OpenGroup(GroupId group, StateMachine& state_machine) = 0;
+  virtual std::unique_ptr<Group> OpenGroup(RaftGroupId group, StateMachine& state_machine) = 0;
 
   // Returns why this node should not vote: its disk is full, fails or hangs, or a member has
   // stopped. The members retry meanwhile, and acknowledge nothing that they have not synced.
   virtual Status GetStorageFault() const = 0;
 
   // Omits the members that have stopped.
-  virtual std::map<GroupId, MemberSummary> SummarizeMembers() const = 0;
+  virtual std::map<RaftGroupId, MemberSummary> SummarizeMembers() const = 0;
   // Visits the commands that follow the state of the group's StateMachine, committed or not. Fails
   // with kUnavailable while that state is being restored.
-  virtual Status VisitUnappliedCommands(GroupId group,
+  virtual Status VisitUnappliedCommands(RaftGroupId group,
                                         const std::function<void(ByteView)>& visit) const = 0;
 
   // Stops every member, syncs its log, and returns the next process's HostOptions::shutdown_record.

@@ -35,7 +35,7 @@ struct HostOptions {
   uint64_t min_compaction_bytes = 4 * kMiB;  // The log growth that justifies a snapshot.
 
   // Each member starts in at least this generation, in which an earlier log elects no leader.
-  GroupGenerations min_generations;
+  RaftGroupGenerations min_generations;
 };
 
 }  // namespace rostrum::raft

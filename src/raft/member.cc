@@ -22,18 +22,18 @@ constexpr int kScrubRetryTimeouts = 10;
 // A large group's scrub pauses for this multiple of its duration.
 constexpr int kScrubPauseFactor = 30;
 
-Status MakeNotLeaderError(GroupId group) {
+Status MakeNotLeaderError(RaftGroupId group) {
   return MakeError(ErrorCode::kNotLeader, "this node does not lead group {}", ToInteger(group));
 }
 
 }  // namespace
 
-Member::Member(Rpc& rpc, Storage& storage, const HostOptions& options, GroupId group, MemberId self,
-               StoredGroup stored)
+Member::Member(Rpc& rpc, Storage& storage, const HostOptions& options, RaftGroupId group,
+               MemberId self, StoredGroup stored)
     : Member(rpc, storage, options, group, self, stored.snapshot, std::move(stored)) {}
 
-Member::Member(Rpc& rpc, Storage& storage, const HostOptions& options, GroupId group, MemberId self,
-               SnapshotMetadata snapshot, StoredGroup&& stored)
+Member::Member(Rpc& rpc, Storage& storage, const HostOptions& options, RaftGroupId group,
+               MemberId self, SnapshotMetadata snapshot, StoredGroup&& stored)
     : context_{rpc,
                storage,
                options,
@@ -70,11 +70,11 @@ void Member::Bootstrap() {
   context_.NotifyChange();
 }
 
-void Member::Refound(std::optional<Bytes> first_command) {
+void Member::Rebootstrap(std::optional<Bytes> first_command) {
   if (is_stopped_) return;
   core_.InferCommitIndex(
       [this](ByteView command) { return context_.state_machine->IsShutdownCommand(command); });
-  core_.Refound(std::move(first_command), context_.GetTime());
+  core_.Rebootstrap(std::move(first_command), context_.GetTime());
   context_.NotifyChange();
 }
 

@@ -15,7 +15,7 @@ namespace rostrum::raft {
 // its committed entries. Group documents the methods of the same names.
 class Member {
  public:
-  Member(Rpc& rpc, Storage& storage, const HostOptions& options, GroupId group, MemberId self,
+  Member(Rpc& rpc, Storage& storage, const HostOptions& options, RaftGroupId group, MemberId self,
          StoredGroup stored);
 
   const Core& core() const { return context_.core; }
@@ -26,7 +26,7 @@ class Member {
   void DetachStateMachine();
 
   void Bootstrap();
-  void Refound(std::optional<Bytes> first_command);
+  void Rebootstrap(std::optional<Bytes> first_command);
   void SetPlacement(Placement placement);
   Task<Result<Bytes>> Propose(Bytes command);
   Task<Status> AwaitReadBarrier();
@@ -57,7 +57,7 @@ class Member {
     LogIndex index{};
   };
 
-  Member(Rpc& rpc, Storage& storage, const HostOptions& options, GroupId group, MemberId self,
+  Member(Rpc& rpc, Storage& storage, const HostOptions& options, RaftGroupId group, MemberId self,
          SnapshotMetadata snapshot, StoredGroup&& stored);
 
   Task<> RunOutputLoop();

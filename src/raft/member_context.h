@@ -14,7 +14,7 @@ struct MemberContext {
   Rpc& rpc;
   Storage& storage;
   const HostOptions& options;
-  GroupId group;
+  RaftGroupId group;
   Core core;
   Notifier changed;
   bool has_changed = false;

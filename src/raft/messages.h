@@ -66,7 +66,7 @@ struct Message {
 struct GroupMessage {
   static constexpr MessageType kType{Plane::kConsensus, "raft.Message"};
 
-  GroupId group{};
+  RaftGroupId group{};
   Message message;
 };
 
@@ -76,7 +76,7 @@ struct SnapshotPartRequest {
   static constexpr MessageType kType{Plane::kConsensus, "raft.SnapshotPart"};
   using Reply = EmptyReply;
 
-  GroupId group{};
+  RaftGroupId group{};
   MemberId recipient;
   uint64_t transfer_id = 0;
   SnapshotMetadata metadata;

@@ -16,42 +16,43 @@ Status MonitoredStorage::GetFault() const {
                        DescribeOperation(operation), FormatDuration(kHangTimeout));
     }
   }
-  for (const auto& [operation, run] : failures_) {
-    if (run.last_time - run.first_time >= kErrorGracePeriod &&
-        !loop_.HasPassed(run.last_time + kErrorLifetime)) {
-      return MakeError(run.last_error.code(), "{} fails: {}", DescribeOperation(operation),
-                       run.last_error.message());
+  for (const auto& [operation, series] : failures_) {
+    if (series.last_time - series.first_time >= kErrorGracePeriod &&
+        !loop_.HasPassed(series.last_time + kErrorLifetime)) {
+      return MakeError(series.last_error.code(), "{} fails: {}", DescribeOperation(operation),
+                       series.last_error.message());
     }
   }
   return {};
 }
 
-Task<Status> MonitoredStorage::WriteLog(GroupId group, std::shared_ptr<const LogWrite> write) {
+Task<Status> MonitoredStorage::WriteLog(RaftGroupId group, std::shared_ptr<const LogWrite> write) {
   return MonitorOperation({group, OperationKind::kLogWrite},
                           storage_.WriteLog(group, std::move(write)));
 }
 
 // A nearly full disk accepts the first parts of every attempt.
-Task<Status> MonitoredStorage::WriteSnapshotPart(GroupId group, uint32_t part_index, Bytes part) {
+Task<Status> MonitoredStorage::WriteSnapshotPart(RaftGroupId group, uint32_t part_index,
+                                                 Bytes part) {
   return MonitorOperation({group, OperationKind::kSnapshotWrite},
                           storage_.WriteSnapshotPart(group, part_index, std::move(part)),
                           /*is_conclusive=*/false);
 }
 
-Task<Status> MonitoredStorage::CommitSnapshot(GroupId group, SnapshotMetadata metadata) {
+Task<Status> MonitoredStorage::CommitSnapshot(RaftGroupId group, SnapshotMetadata metadata) {
   const bool is_deletion = metadata.position.index == LogIndex{};
   return MonitorOperation({group, OperationKind::kSnapshotWrite},
                           storage_.CommitSnapshot(group, std::move(metadata)), !is_deletion);
 }
 
-Task<Result<Bytes>> MonitoredStorage::ReadSnapshotPart(GroupId group, LogIndex snapshot_index,
+Task<Result<Bytes>> MonitoredStorage::ReadSnapshotPart(RaftGroupId group, LogIndex snapshot_index,
                                                        uint32_t part_index) {
   return MonitorOperation({group, OperationKind::kSnapshotRead},
                           storage_.ReadSnapshotPart(group, snapshot_index, part_index));
 }
 
 // It is paced, so its duration says nothing about the disk.
-Task<Status> MonitoredStorage::VerifyFiles(GroupId group) {
+Task<Status> MonitoredStorage::VerifyFiles(RaftGroupId group) {
   const Status status = co_await storage_.VerifyFiles(group);
   RecordResult({group, OperationKind::kVerification}, status);
   co_return status;
@@ -82,10 +83,11 @@ void MonitoredStorage::RecordResult(Operation operation, const Status& status) {
     return;
   }
   const auto [entry, is_new] = failures_.try_emplace(operation);
-  FailureRun& run = entry->second;
-  if (is_new || loop_.HasPassed(run.last_time + kErrorLifetime)) run.first_time = loop_.GetTime();
-  run.last_time = loop_.GetTime();
-  run.last_error = status;
+  FailureSeries& series = entry->second;
+  if (is_new || loop_.HasPassed(series.last_time + kErrorLifetime))
+    series.first_time = loop_.GetTime();
+  series.last_time = loop_.GetTime();
+  series.last_error = status;
 }
 
 }  // namespace rostrum::raft

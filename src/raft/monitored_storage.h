@@ -25,28 +25,30 @@ class MonitoredStorage final : public Storage {
   // Returns an error while an operation hangs or keeps failing.
   Status GetFault() const;
 
-  std::map<GroupId, StoredGroup> TakeStoredGroups() override { return storage_.TakeStoredGroups(); }
-  Task<Status> WriteLog(GroupId group, std::shared_ptr<const LogWrite> write) override;
-  void ReleaseLog(GroupId group, LogIndex index) override { storage_.ReleaseLog(group, index); }
-  Task<Status> WriteSnapshotPart(GroupId group, uint32_t part_index, Bytes part) override;
-  Task<Status> CommitSnapshot(GroupId group, SnapshotMetadata metadata) override;
-  Task<Result<Bytes>> ReadSnapshotPart(GroupId group, LogIndex snapshot_index,
+  std::map<RaftGroupId, StoredGroup> TakeStoredGroups() override {
+    return storage_.TakeStoredGroups();
+  }
+  Task<Status> WriteLog(RaftGroupId group, std::shared_ptr<const LogWrite> write) override;
+  void ReleaseLog(RaftGroupId group, LogIndex index) override { storage_.ReleaseLog(group, index); }
+  Task<Status> WriteSnapshotPart(RaftGroupId group, uint32_t part_index, Bytes part) override;
+  Task<Status> CommitSnapshot(RaftGroupId group, SnapshotMetadata metadata) override;
+  Task<Result<Bytes>> ReadSnapshotPart(RaftGroupId group, LogIndex snapshot_index,
                                        uint32_t part_index) override;
-  Task<Status> VerifyFiles(GroupId group) override;
+  Task<Status> VerifyFiles(RaftGroupId group) override;
   Task<> AwaitTransferTurn() override { return storage_.AwaitTransferTurn(); }
-  Task<Status> RunInBackground(GroupId group, std::function<Status()> job) override {
+  Task<Status> RunInBackground(RaftGroupId group, std::function<Status()> job) override {
     return storage_.RunInBackground(group, std::move(job));
   }
-  void ReleaseInBackground(GroupId group, std::shared_ptr<void> object) override {
+  void ReleaseInBackground(RaftGroupId group, std::shared_ptr<void> object) override {
     storage_.ReleaseInBackground(group, std::move(object));
   }
 
  private:
   enum class OperationKind : uint8_t { kLogWrite, kSnapshotWrite, kSnapshotRead, kVerification };
-  using Operation = std::pair<GroupId, OperationKind>;
+  using Operation = std::pair<RaftGroupId, OperationKind>;
 
   // Consecutive failures of one operation.
-  struct FailureRun {
+  struct FailureSeries {
     TimePoint first_time;
     TimePoint last_time;
     Status last_error;
@@ -54,7 +56,7 @@ class MonitoredStorage final : public Storage {
 
   static std::string DescribeOperation(Operation operation);
 
-  // Only a success that `is_conclusive` ends a run of failures.
+  // Only a success that `is_conclusive` ends a series of failures.
   template <typename T>
   Task<T> MonitorOperation(Operation operation, Task<T> task, bool is_conclusive = true);
   void RecordResult(Operation operation, const Status& status);
@@ -62,7 +64,7 @@ class MonitoredStorage final : public Storage {
   EventLoop& loop_;
   Storage& storage_;
   std::list<std::pair<TimePoint, Operation>> pending_operations_;  // By start time.
-  std::map<Operation, FailureRun> failures_;
+  std::map<Operation, FailureSeries> failures_;
 };
 
 }  // namespace rostrum::raft

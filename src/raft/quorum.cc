@@ -85,7 +85,7 @@ bool VoteTally::IsUnanimous(const Configuration& configuration) const {
 
 std::optional<Configuration> VoteTally::FindRecoveryConfiguration(
     Configuration configuration, uint32_t tolerated_failures) const {
-  // The voters of a group that is being founded again may fit in the tolerated domains.
+  // The voters of a group that is being bootstrapped again may fit in the tolerated domains.
   if (std::ranges::all_of(votes_, &Vote::has_empty_disk)) return std::nullopt;
   for (std::vector<MemberId>* voters : {&configuration.voters, &configuration.previous_voters}) {
     if (voters->empty()) continue;

@@ -101,7 +101,7 @@ struct LogWrite {
   HardState hard_state;
   LogPosition previous;
   std::vector<Entry> entries;
-  LogIndex commit_index{};  // A lower bound. Only a new founding of the group reads it.
+  LogIndex commit_index{};  // A lower bound. Only a new bootstrap of the group reads it.
 };
 
 // What `rostrum recover` needs to know about a running member.

@@ -69,7 +69,7 @@ bool IsAdmitted(const ResourceRequest& request, const ResourceState& state) {
            request.size + GetRepairReserve(request, state) <= state.free;
   }
   if (request.purpose == CopyPurpose::kRebalancing) {
-    return static_cast<double>(state.used - state.owed + request.size) <=
+    return static_cast<double>(state.used - state.missing + request.size) <=
                kRebalancedShare * static_cast<double>(state.limit) &&
            IsPutAdmitted(request, state);
   }

@@ -30,11 +30,11 @@ inline constexpr double kRebalancedShare = 0.75;
 
 // One resource of a node, as a replica of one stream finds it.
 struct ResourceState {
-  uint64_t limit = 0;   // Of puts. See protocol/usable_capacity.h.
-  uint64_t used = 0;    // Includes the replicas that versions with lineage lack.
-  uint64_t owed = 0;    // The part of `used` that the node does not hold. See UsageFloor.
-  uint64_t excess = 0;  // The part of `used` that does not count against the next stage's reserve.
-  uint64_t free = 0;    // What the node can still store, regardless of `limit`.
+  uint64_t limit = 0;    // Of puts. See protocol/usable_capacity.h.
+  uint64_t used = 0;     // Includes the replicas that versions with lineage lack.
+  uint64_t missing = 0;  // The part of `used` that the node does not hold. See UsageFloor.
+  uint64_t excess = 0;   // The part of `used` that does not count against the next stage's reserve.
+  uint64_t free = 0;     // What the node can still store, regardless of `limit`.
   uint64_t stream_used = 0;
   // The sum over all streams, each up to `stream_used`. Streams of similar size would otherwise all
   // count the same free part as their reserve.

@@ -81,7 +81,7 @@ class BestFitAllocator final : public ArenaAllocator {
     }
   }
 
-  // Pages leave the slabs in large runs, or as a run that no inline object shares a page with.
+  // Pages leave the slabs in large ranges, or as a range that no inline object shares a page with.
   void FreeInSlab(Extent extent) {
     const Extent range = slab_space_.Free(extent);
     const uint64_t start = AlignUp(range.offset, page_size_);

@@ -73,8 +73,9 @@ std::shared_ptr<ArenaBuffer> CapacityManager::AllocateMemory(const ObjectDescrip
 }
 
 bool CapacityManager::ReclaimMemoryFor(const ObjectDescriptor& object) {
-  const bool has_ample_memory = arena_.GetFreeBytes() >= object.size + arena_.GetCapacity() / 4;
-  return has_ample_memory || AllocateMemory(object, CopyPurpose::kPut) != nullptr;
+  const bool has_sufficient_memory =
+      arena_.GetFreeBytes() >= object.size + arena_.GetCapacity() / 4;
+  return has_sufficient_memory || AllocateMemory(object, CopyPurpose::kPut) != nullptr;
 }
 
 bool CapacityManager::ShouldAwaitSpill(const ObjectDescriptor& object, CopyPurpose purpose) {

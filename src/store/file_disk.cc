@@ -117,7 +117,7 @@ class FileDisk final : public Disk {
   Status CheckFileExists(SpillFileId file) override { return Open(file, O_RDONLY).status(); }
 
   Status CreateFile(SpillFileId file, uint64_t size) override {
-    ROSTRUM_RETURN_IF_ERROR(log_reserve_->AllocateBallast());
+    ROSTRUM_RETURN_IF_ERROR(log_reserve_->AllocateReserveFiles());
     return CallOnFile("allocate", file, O_WRONLY | O_CREAT | O_EXCL, [&](int descriptor) {
       const int result = fallocate(descriptor, 0, 0, static_cast<off_t>(size));
       if (result == 0 || errno != EOPNOTSUPP) return result;

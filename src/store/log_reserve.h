@@ -12,21 +12,21 @@
 namespace rostrum {
 
 // The bytes and inodes that spill leaves to the consensus logs, which must record the retirements
-// that free a full disk (I19). Part of them is allocated in ballast files, because a quota, a thin
+// that free a full disk (I19). Part of them is allocated in reserve files, because a quota, a thin
 // volume or another program can exhaust what the filesystem reports as free. Methods block, and are
 // thread-safe.
 class LogReserve {
  public:
-  // `directory` exists. The ballast grows with `disk_bytes`, the capacity of the disk tier.
+  // `directory` exists. The files grow with `disk_bytes`, the capacity of the disk tier.
   LogReserve(std::filesystem::path directory, uint64_t disk_bytes);
 
   // Returns the part of the filesystem that spill files may take.
   Result<FreeSpace> ReadFreeSpace() const;
-  // Call it before creating a spill file. Fails unless a quarter of the ballast is allocated
+  // Call it before creating a spill file. Fails unless a quarter of the files are allocated
   // afterwards.
-  Status AllocateBallast();
-  // Deletes one ballast file. Returns false if there is none.
-  bool ReleaseBallast();
+  Status AllocateReserveFiles();
+  // Deletes one reserve file. Returns false if there is none.
+  bool ReleaseReserveFile();
 
  private:
   Status AllocateFile(const std::string& name) const;

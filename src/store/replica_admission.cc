@@ -31,9 +31,9 @@ ResourceRequest MakeResourceRequest(const CopyOptions& options, uint64_t size,
 }
 
 std::string DescribeUsage(const ResourceState& state, const auto& format_amount) {
-  if (state.owed == 0) return format_amount(state.used);
+  if (state.missing == 0) return format_amount(state.used);
   return fmt::format("{} (and keeps {} for its share of the space, since it has joined)",
-                     format_amount(state.used - state.owed), format_amount(state.owed));
+                     format_amount(state.used - state.missing), format_amount(state.missing));
 }
 
 }  // namespace

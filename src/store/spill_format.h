@@ -18,7 +18,7 @@ struct BlockEntry {
   std::vector<uint64_t> chunk_checksums;
 };
 
-// A block is a run of sectors that is written once: this header, then the entries' bytes.
+// A block is a range of sectors that is written once: this header, then the entries' bytes.
 struct BlockHeader {
   // The block's own position. It exposes a misdirected write, and object bytes that look like a
   // header.

@@ -33,7 +33,7 @@ bool UsageFloor::IsNeeded(uint64_t limit) const { return missing_ > 0 || share_ 
 
 void UsageFloor::RaiseUsage(std::string_view stream, ResourceState& state) const {
   if (level_ <= state.used) return;
-  state.owed = level_ - state.used;
+  state.missing = level_ - state.used;
   state.used = level_;
   if (const auto entry = stream_shares_.find(stream); entry != stream_shares_.end())
     state.stream_used = std::clamp(entry->second, state.stream_used, level_);

@@ -48,7 +48,7 @@ class UsageFloor {
   // False if the node's own `limit` suffices again.
   bool IsNeeded(uint64_t limit) const;
 
-  // Raises `used`, `owed`, `stream_used` and `peer_used`. Call it before computing `excess`.
+  // Raises `used`, `missing`, `stream_used` and `peer_used`. Call it before computing `excess`.
   void RaiseUsage(std::string_view stream, ResourceState& state) const;
   void RecordPut(std::string_view stream, uint64_t size);
 

@@ -31,7 +31,7 @@ class WritePacer {
   uint64_t ChooseWriteSize(double demanded_rate) const;
 
  private:
-  // A run of slow writes, each of which started soon after the one before it finished.
+  // A series of slow writes, each of which started soon after the one before it finished.
   struct Measurement {
     TimePoint start_time;
     TimePoint end_time;

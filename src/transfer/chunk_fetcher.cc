@@ -28,9 +28,9 @@ ChunkFetcher::ChunkFetcher(Rpc& rpc, const Store& store, Duration silence_timeou
                  .downlink = std::make_shared<LinkScheduler>(rpc.loop(), tunables)},
       routes_(
           std::make_unique<RouteTable>(rpc, tunables_, *resources_.uplink, *resources_.downlink)),
-      services_(std::make_unique<FetchServices>(
-          FetchServices{rpc, rpc.loop(), tunables_, silence_timeout, *this, resources_.writer,
-                        *resources_.downlink, *routes_, resources_.last_crowded_time, window_})) {
+      services_(std::make_unique<FetchServices>(FetchServices{
+          rpc, rpc.loop(), tunables_, silence_timeout, *this, resources_.writer,
+          *resources_.downlink, *routes_, resources_.last_contention_time, window_})) {
   ROSTRUM_CHECK(tunables.Validate().ok());
 }
 

@@ -25,7 +25,7 @@ struct TransferResources {
   const std::shared_ptr<LinkScheduler> uplink;
   const std::shared_ptr<LinkScheduler> downlink;
   ChunkWriter writer;
-  std::atomic<TimePoint> last_crowded_time{};  // See RouteTable::IsLinkCrowded.
+  std::atomic<TimePoint> last_contention_time{};  // See RouteTable::IsLinkContended.
   // Each includes the relayed bytes.
   std::atomic<uint64_t> sent_bytes = 0;
   std::atomic<uint64_t> received_bytes = 0;

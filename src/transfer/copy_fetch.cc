@@ -56,7 +56,8 @@ Task<> CopyFetch::ReviewPeriodically() {
   while (true) {
     co_await Sleep(services_.loop, services_.tunables.check_interval);
     services_.downlink.CheckForStall();
-    if (services_.routes.IsLinkCrowded()) services_.last_crowded_time = services_.loop.GetTime();
+    if (services_.routes.IsLinkContended())
+      services_.last_contention_time = services_.loop.GetTime();
     ReviewPaths();
     for (FetchPath* path : ListPaths()) path->UpdateWindows();
   }

@@ -30,7 +30,7 @@ DetourSet::~DetourSet() {
 }
 
 void DetourSet::AddRememberedDetours(const ReadTarget& direct_target) {
-  if (services_.routes.IsLinkCrowded()) return;
+  if (services_.routes.IsLinkContended()) return;
   for (const NodeId relay : services_.routes.GetHistory(direct_target.route.source).relays) {
     if (detours_.size() >= services_.tunables.max_detour_count) return;
     ReadTarget target = direct_target;
@@ -45,7 +45,7 @@ void DetourSet::TryDetours(Duration remaining_time) {
       detours_, [](const Detour& detour) { return detour.stage != Stage::kProven; });
   const uint64_t max_count = services_.tunables.max_detour_count;
   if (IsSearching() || is_trial_running || detours_.size() >= max_count) return;
-  if (services_.routes.IsLinkCrowded()) return;
+  if (services_.routes.IsLinkContended()) return;
   std::vector<ReadTarget> targets;
   // On a full link, a connection is silent whenever it loses a packet of its handshake.
   bool is_silent = detours_.empty() && !services_.routes.IsLinkFull();
@@ -88,7 +88,7 @@ bool DetourSet::BypassCutPaths(const std::vector<ReadTarget>& targets) {
     detour.path.LimitChunkCount(std::nullopt);
   }
   if (!detours_.empty() || IsSearching()) return true;
-  if (targets.empty() || services_.routes.IsLinkCrowded() ||
+  if (targets.empty() || services_.routes.IsLinkContended() ||
       std::exchange(has_searched_for_bypass_, true))
     return false;
   search_.Spawn(StartTrials(targets, {.source = targets.front().route.source}));

@@ -49,7 +49,7 @@ FetchPath::~FetchPath() {
 
 bool FetchPath::RequestBatch(double max_seconds) {
   if (queue_.GetUnrequestedCount() == 0) return false;
-  Connection* connection = FindConnectionWithRoom();
+  Connection* connection = FindUnsaturatedConnection();
   if (connection == nullptr) return false;
   size_t chunk_count = ChooseBatchSize();
   const uint64_t backlog_bytes = connection->GetBacklogBytes();
@@ -67,7 +67,7 @@ bool FetchPath::RequestBatch(double max_seconds) {
 }
 
 bool FetchPath::RequestDuplicate(const OutstandingChunk& chunk) {
-  Connection* connection = FindConnectionWithRoom();
+  Connection* connection = FindUnsaturatedConnection();
   if (connection == nullptr) return false;
   const double seconds = EstimateSeconds(connection->GetBacklogBytes() + GetChunkSize());
   if (seconds > kMaxDuplicateTimeShare * chunk.seconds ||
@@ -235,7 +235,7 @@ size_t FetchPath::ChooseBatchSize() const {
                           std::min(byte_count / GetChunkSize(), std::max(share_count, min_count)));
 }
 
-FetchPath::Connection* FetchPath::FindConnectionWithRoom() {
+FetchPath::Connection* FetchPath::FindUnsaturatedConnection() {
   if (!error_.ok() || chunk_limit_ == 0U) return nullptr;
   const size_t max_batch_count = IsForeground() && !chunk_limit_ ? 2 : 1;
   Connection* best = nullptr;

@@ -27,7 +27,7 @@ struct FetchServices {
   ChunkWriter& writer;
   LinkScheduler& downlink;
   RouteTable& routes;
-  std::atomic<TimePoint>& last_crowded_time;
+  std::atomic<TimePoint>& last_contention_time;
   ReceiveWindow& window;
 };
 
@@ -116,7 +116,7 @@ class FetchPath {
   double GetUnreportedBytes() const;
   size_t ChooseBatchSize() const;
   // Returns the connection with the least backlog, among those that may take a batch.
-  Connection* FindConnectionWithRoom();
+  Connection* FindUnsaturatedConnection();
   bool IsLimitedByReader() const;
   double EstimateSeconds(uint64_t byte_count) const;
   bool AcquireGrant(Connection& connection, uint64_t byte_count);

@@ -153,12 +153,12 @@ Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count
   survey.reader = DescribeLinks(uplink_, downlink_);
 
   // Without evidence from any node, a probe must be cheap for the time that it may save.
-  const bool is_worth_trying =
+  const bool should_try =
       survey.HasReaderHeadroom() || trial.reason != TrialReason::kProbe ||
       trial.remaining_time >= kLongTransferFactor * tunables_.observation_time ||
       trial_budget_bytes_ >= kInitialTrialBudgetBytes + static_cast<double>(2 * trial.byte_count);
-  if (!is_silent && (!is_worth_trying || survey.ExplainsRate(trial.connection_bytes_per_second,
-                                                             trial.connection_count))) {
+  if (!is_silent && (!should_try || survey.ExplainsRate(trial.connection_bytes_per_second,
+                                                        trial.connection_count))) {
     const TimePoint survey_time =
         loop_.MakeDeadline(kSurveyIntervalFactor * tunables_.observation_time);
     SourceHistory& history = GetHistory(trial.source);
@@ -261,7 +261,7 @@ bool RouteTable::IsLinkFull() const {
          load.bytes_per_second >= kMaxHeadroomUtilization * load.peak_bytes_per_second;
 }
 
-bool RouteTable::IsLinkCrowded() const {
+bool RouteTable::IsLinkContended() const {
   constexpr int kMinTransferCount = 8;
   // Such a link loses packets, so its rate varies more.
   constexpr double kMinUtilization = 0.2;

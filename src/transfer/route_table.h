@@ -92,11 +92,11 @@ class RouteTable {
   Duration GetSettlingTime() const { return 3 * tunables_.observation_time; }
   // True if this node receives at about its peak rate.
   bool IsLinkFull() const;
-  // The transfer counts towards IsLinkCrowded until the result is destroyed.
+  // The transfer counts towards IsLinkContended until the result is destroyed.
   std::shared_ptr<void> RegisterTransfer() const { return transfer_registration_; }
   // True if so many transfers share this node's link that its own losses make any of them look
   // slow or cut. Detours would only add connections.
-  bool IsLinkCrowded() const;
+  bool IsLinkContended() const;
   // True if a detour from `source` has lately won against about this rate of a direct connection.
   bool IsKnownSlowPath(NodeId source, double connection_bytes_per_second);
   // True if a transfer at this rate is late, and no late trial for `source` has lately failed.

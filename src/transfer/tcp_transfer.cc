@@ -38,7 +38,7 @@ class ThreadedTcpTransfer : public TcpTransfer {
     std::shared_ptr<PeerActivity>& peer = target.route.relay ? detour_peer : peers_[target.route];
     if (!peer)
       peer = std::make_shared<PeerActivity>(connection_services_.silence_timeout,
-                                            resources().last_crowded_time);
+                                            resources().last_contention_time);
     return OpenTcpChunkConnection(connection_services_, std::move(target), peer);
   }
 

@@ -103,15 +103,15 @@ def test_other_holders_replace_a_faulty_node(cluster, target, directory, fault):
     check_restore(target, directory, payloads)
 
 
-@pytest.mark.parametrize("blind_count", [1, 4])
+@pytest.mark.parametrize("unmounted_count", [1, 4])
 def test_nodes_with_another_directory_at_the_path_write_nothing(
-    cluster, target, directory, make_tmpfs_prefix, blind_count
+    cluster, target, directory, make_tmpfs_prefix, unmounted_count
 ):
-    for node in cluster.nodes[:blind_count]:
+    for node in cluster.nodes[:unmounted_count]:
         node.command_prefix = make_tmpfs_prefix(directory, "1g") + node.command_prefix
     payloads = put_fields(cluster.start())
     cluster.run_cli("checkpoint", directory)
-    for node in cluster.nodes[:blind_count]:
+    for node in cluster.nodes[:unmounted_count]:
         assert not list(Path(f"/proc/{node.pid}/root{directory}").iterdir())
     check_restore(target, directory, payloads)
 

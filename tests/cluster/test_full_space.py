@@ -89,7 +89,7 @@ def test_space_at_its_disk_quota_drains(create_cluster, quota_library, is_report
         assert any(cause in problem for problem in problems)
 
 
-def test_logs_use_their_ballast_after_another_program_takes_every_inode(create_cluster):
+def test_logs_use_their_reserve_after_another_program_takes_every_inode(create_cluster):
     cluster = create_cluster(3, ram="16MiB", disk="32MiB", shards=1)
     with start_on_ext4(cluster, "256M", "-T", "largefile"):
         client, infos = fill_space(cluster, MIB)
@@ -111,7 +111,7 @@ def test_spill_leaves_the_log_reserve_after_another_program_takes_disk_space(cre
             with (node.data_directory / "other").open("wb") as file:
                 os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(file.name).free - 36 * MIB)
         infos += put_until_backpressure(client, "input/0", size)[0]
-        # The log reserve is 28 MiB, of which the ballast takes 4 MiB.
+        # The log reserve is 28 MiB, of which its files take 4 MiB.
         free_bytes = [shutil.disk_usage(node.data_directory).free for node in cluster.nodes]
         assert min(free_bytes) > 12 * MIB
         grow_log_by_a_segment(client)

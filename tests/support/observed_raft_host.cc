@@ -8,7 +8,7 @@ namespace {
 // Stands between a state machine and its group, in both directions.
 class ObservedGroup : public raft::Group, public raft::StateMachine {
  public:
-  ObservedGroup(raft::Host& host, GroupId id, raft::StateMachine& state_machine,
+  ObservedGroup(raft::Host& host, RaftGroupId id, raft::StateMachine& state_machine,
                 const ApplyObserver& observer)
       : id_(id),
         state_machine_(state_machine),
@@ -16,8 +16,8 @@ class ObservedGroup : public raft::Group, public raft::StateMachine {
         group_(host.OpenGroup(id, *this)) {}
 
   void Bootstrap() override { group_->Bootstrap(); }
-  void Refound(std::optional<Bytes> first_command) override {
-    group_->Refound(std::move(first_command));
+  void Rebootstrap(std::optional<Bytes> first_command) override {
+    group_->Rebootstrap(std::move(first_command));
   }
   void SetPlacement(raft::Placement placement) override {
     group_->SetPlacement(std::move(placement));
@@ -44,7 +44,7 @@ class ObservedGroup : public raft::Group, public raft::StateMachine {
   void OnLeadershipEnded() override { state_machine_.OnLeadershipEnded(); }
 
  private:
-  GroupId id_;
+  RaftGroupId id_;
   raft::StateMachine& state_machine_;
   const ApplyObserver& observer_;
   std::unique_ptr<raft::Group> group_;
@@ -55,16 +55,16 @@ class ObservedHost : public raft::Host {
   ObservedHost(std::unique_ptr<raft::Host> host, ApplyObserver observer)
       : host_(std::move(host)), observer_(std::move(observer)) {}
 
-  std::vector<GroupId> ListStoredGroups() const override { return host_->ListStoredGroups(); }
-  std::unique_ptr<raft::Group> OpenGroup(GroupId group,
+  std::vector<RaftGroupId> ListStoredGroups() const override { return host_->ListStoredGroups(); }
+  std::unique_ptr<raft::Group> OpenGroup(RaftGroupId group,
                                          raft::StateMachine& state_machine) override {
     return std::make_unique<ObservedGroup>(*host_, group, state_machine, observer_);
   }
   Status GetStorageFault() const override { return host_->GetStorageFault(); }
-  std::map<GroupId, raft::MemberSummary> SummarizeMembers() const override {
+  std::map<RaftGroupId, raft::MemberSummary> SummarizeMembers() const override {
     return host_->SummarizeMembers();
   }
-  Status VisitUnappliedCommands(GroupId group,
+  Status VisitUnappliedCommands(RaftGroupId group,
                                 const std::function<void(ByteView)>& visit) const override {
     return host_->VisitUnappliedCommands(group, visit);
   }

@@ -8,7 +8,7 @@
 namespace rostrum {
 
 struct AppliedCommand {
-  GroupId group{};
+  RaftGroupId group{};
   raft::LogIndex index{};
   ByteView command;
   ByteView result;

@@ -102,10 +102,10 @@ void RaftCluster::SetPlacement(const std::vector<NodeId>& voters) {
   for (auto& [node, process] : processes_) ApplyPlacement(process);
 }
 
-void RaftCluster::Refound(const std::vector<NodeId>& voters, uint64_t first_value) {
+void RaftCluster::Rebootstrap(const std::vector<NodeId>& voters, uint64_t first_value) {
   generation_ = GetSuccessor(generation_);
   SetPlacement(voters);
-  GetProcess(voters.front()).group->Refound(Encode(first_value));
+  GetProcess(voters.front()).group->Rebootstrap(Encode(first_value));
 }
 
 std::optional<NodeId> RaftCluster::FindLeader() const {

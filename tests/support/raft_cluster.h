@@ -43,7 +43,7 @@ class ListStateMachine : public raft::StateMachine {
 // Runs one group. Node N is in failure domain N % `domain_count`.
 class RaftCluster {
  public:
-  static constexpr GroupId kGroup{7};
+  static constexpr RaftGroupId kGroup{7};
 
   struct Process {
     Process(Rpc& rpc, SimulatedRaftDisk& disk, const raft::HostOptions& options);
@@ -70,8 +70,8 @@ class RaftCluster {
   // The node's next start uses its shutdown record.
   void StopNode(NodeId node);
   void SetPlacement(const std::vector<NodeId>& voters);
-  // Founds the next generation on the running `voters`, from the log of the first.
-  void Refound(const std::vector<NodeId>& voters, uint64_t first_value);
+  // Bootstraps the next generation on the running `voters`, from the log of the first.
+  void Rebootstrap(const std::vector<NodeId>& voters, uint64_t first_value);
 
   // Returns the leader with the highest term.
   std::optional<NodeId> FindLeader() const;

@@ -101,7 +101,7 @@ Task<Status> SimulatedSpace::MarkInitialized() {
   co_return Status(ErrorCode::kAlreadyExists, "the space is already initialized");
 }
 
-Task<Status> SimulatedSpace::RecordGenerations(GroupGenerations generations) {
+Task<Status> SimulatedSpace::RecordGenerations(RaftGroupGenerations generations) {
   for (const auto& [group, generation] : generations)
     generations_[group] = std::max(generations_[group], generation);
   co_return Status();

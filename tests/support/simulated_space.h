@@ -78,8 +78,8 @@ class SimulatedSpace : private SeedSource {
  private:
   Task<std::vector<Endpoint>> LoadEndpoints(size_t max_count) override;
   Task<Status> MarkInitialized() override;
-  GroupGenerations GetRecordedGenerations() const override { return generations_; }
-  Task<Status> RecordGenerations(GroupGenerations generations) override;
+  RaftGroupGenerations GetRecordedGenerations() const override { return generations_; }
+  Task<Status> RecordGenerations(RaftGroupGenerations generations) override;
   Task<Status> SaveStreamTable(StreamTable table) override;
   Task<Result<StreamTable>> LoadStreamTable() override { co_return stream_table_; }
 
@@ -92,7 +92,7 @@ class SimulatedSpace : private SeedSource {
   SimulatedNetwork network_;
   SimulatedBulkPlane bulk_plane_{.network = network_, .tunables = options_.transfer_tunables};
   bool is_initialized_ = false;
-  GroupGenerations generations_;
+  RaftGroupGenerations generations_;
   StreamTable stream_table_;
   std::deque<SimulatedHost> hosts_;
   std::map<NodeId, SimulatedHost*> hosts_by_id_;

@@ -6,8 +6,8 @@
 
 namespace rostrum {
 
-std::map<GroupId, raft::StoredGroup> SimulatedStorage::TakeStoredGroups() {
-  std::map<GroupId, raft::StoredGroup> groups;
+std::map<RaftGroupId, raft::StoredGroup> SimulatedStorage::TakeStoredGroups() {
+  std::map<RaftGroupId, raft::StoredGroup> groups;
   for (auto& [id, group] : disk_.groups) {
     if (std::exchange(group.is_log_corrupt, false)) group.stored.entries.clear();
     groups.emplace(id, group.stored);
@@ -15,16 +15,17 @@ std::map<GroupId, raft::StoredGroup> SimulatedStorage::TakeStoredGroups() {
   return groups;
 }
 
-Task<Status> SimulatedStorage::WriteLog(GroupId group,
+Task<Status> SimulatedStorage::WriteLog(RaftGroupId group,
                                         std::shared_ptr<const raft::LogWrite> write) {
   return PerformWrite([this, group, write] { disk_.groups[group].stored.ApplyWrite(*write); });
 }
 
-void SimulatedStorage::ReleaseLog(GroupId group, raft::LogIndex index) {
+void SimulatedStorage::ReleaseLog(RaftGroupId group, raft::LogIndex index) {
   if (index != raft::LogIndex{}) disk_.groups[group].stored.TrimToSnapshot();
 }
 
-Task<Status> SimulatedStorage::WriteSnapshotPart(GroupId group, uint32_t part_index, Bytes part) {
+Task<Status> SimulatedStorage::WriteSnapshotPart(RaftGroupId group, uint32_t part_index,
+                                                 Bytes part) {
   std::vector<Bytes>& parts = pending_parts_[group];
   if (part_index == 0) parts.clear();
   ROSTRUM_CHECK(parts.size() == part_index);
@@ -33,7 +34,7 @@ Task<Status> SimulatedStorage::WriteSnapshotPart(GroupId group, uint32_t part_in
   co_return co_await write;
 }
 
-Task<Status> SimulatedStorage::CommitSnapshot(GroupId group, raft::SnapshotMetadata metadata) {
+Task<Status> SimulatedStorage::CommitSnapshot(RaftGroupId group, raft::SnapshotMetadata metadata) {
   return PerformWrite([this, group, metadata] {
     std::vector<Bytes> parts = std::exchange(pending_parts_[group], {});
     if (metadata.part_count == 0) parts.clear();
@@ -45,7 +46,8 @@ Task<Status> SimulatedStorage::CommitSnapshot(GroupId group, raft::SnapshotMetad
   });
 }
 
-Task<Result<Bytes>> SimulatedStorage::ReadSnapshotPart(GroupId group, raft::LogIndex snapshot_index,
+Task<Result<Bytes>> SimulatedStorage::ReadSnapshotPart(RaftGroupId group,
+                                                       raft::LogIndex snapshot_index,
                                                        uint32_t part_index) {
   co_await AwaitDisk();
   if (conditions_.read_error != ErrorCode::kOk) {
@@ -59,7 +61,7 @@ Task<Result<Bytes>> SimulatedStorage::ReadSnapshotPart(GroupId group, raft::LogI
   co_return files.snapshot_parts.at(part_index);
 }
 
-Task<Status> SimulatedStorage::VerifyFiles(GroupId group) {
+Task<Status> SimulatedStorage::VerifyFiles(RaftGroupId group) {
   co_await AwaitDisk();
   if (conditions_.read_error != ErrorCode::kOk) {
     co_return MakeError(conditions_.read_error, "injected read error");
@@ -71,7 +73,7 @@ Task<Status> SimulatedStorage::VerifyFiles(GroupId group) {
 
 Task<> SimulatedStorage::AwaitTransferTurn() { return Sleep(loop_, DrawLatency()); }
 
-Task<Status> SimulatedStorage::RunInBackground(GroupId /*group*/, std::function<Status()> job) {
+Task<Status> SimulatedStorage::RunInBackground(RaftGroupId /*group*/, std::function<Status()> job) {
   co_await Sleep(loop_, DrawLatency());
   co_return job();
 }

@@ -18,7 +18,7 @@ struct SimulatedRaftDisk {
     bool is_log_corrupt = false;  // A restart loses the entries, unless a snapshot comes first.
   };
 
-  std::map<GroupId, Group> groups;
+  std::map<RaftGroupId, Group> groups;
 };
 
 struct StorageConditions {
@@ -44,17 +44,17 @@ class SimulatedStorage : public raft::Storage {
     conditions_changed_.NotifyAll();
   }
 
-  std::map<GroupId, raft::StoredGroup> TakeStoredGroups() override;
-  Task<Status> WriteLog(GroupId group, std::shared_ptr<const raft::LogWrite> write) override;
-  void ReleaseLog(GroupId group, raft::LogIndex index) override;
-  Task<Status> WriteSnapshotPart(GroupId group, uint32_t part_index, Bytes part) override;
-  Task<Status> CommitSnapshot(GroupId group, raft::SnapshotMetadata metadata) override;
-  Task<Result<Bytes>> ReadSnapshotPart(GroupId group, raft::LogIndex snapshot_index,
+  std::map<RaftGroupId, raft::StoredGroup> TakeStoredGroups() override;
+  Task<Status> WriteLog(RaftGroupId group, std::shared_ptr<const raft::LogWrite> write) override;
+  void ReleaseLog(RaftGroupId group, raft::LogIndex index) override;
+  Task<Status> WriteSnapshotPart(RaftGroupId group, uint32_t part_index, Bytes part) override;
+  Task<Status> CommitSnapshot(RaftGroupId group, raft::SnapshotMetadata metadata) override;
+  Task<Result<Bytes>> ReadSnapshotPart(RaftGroupId group, raft::LogIndex snapshot_index,
                                        uint32_t part_index) override;
-  Task<Status> VerifyFiles(GroupId group) override;
+  Task<Status> VerifyFiles(RaftGroupId group) override;
   Task<> AwaitTransferTurn() override;
-  Task<Status> RunInBackground(GroupId group, std::function<Status()> job) override;
-  void ReleaseInBackground(GroupId /*group*/, std::shared_ptr<void> /*object*/) override {}
+  Task<Status> RunInBackground(RaftGroupId group, std::function<Status()> job) override;
+  void ReleaseInBackground(RaftGroupId /*group*/, std::shared_ptr<void> /*object*/) override {}
 
  private:
   // Runs `update_disk` at the start or at the end of the operation's latency.
@@ -67,7 +67,7 @@ class SimulatedStorage : public raft::Storage {
   SimulatedRaftDisk& disk_;
   StorageConditions conditions_;
   Notifier conditions_changed_{loop_};
-  std::map<GroupId, std::vector<Bytes>> pending_parts_;
+  std::map<RaftGroupId, std::vector<Bytes>> pending_parts_;
 };
 
 }  // namespace rostrum

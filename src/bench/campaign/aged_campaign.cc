@@ -77,7 +77,7 @@ Status VerifyAgedObjects(Client& client, std::span<const AgedObject> objects,
 
 bool IsRepairedWithout(const SpaceStatus& status, const std::string& failed_node) {
   return std::ranges::count(ListUpNodes(status), failed_node, &NodeContact::name) == 0 &&
-         std::ranges::count(status.shards, "", &GroupSummary::leader) == 0 &&
+         std::ranges::count(status.shards, "", &RaftGroupSummary::leader) == 0 &&
          std::ranges::all_of(status.streams | std::views::values, [](const StreamStatus& stream) {
            return stream.under_protected_count == 0;
          });

@@ -269,7 +269,7 @@ Status CampaignDriver::RunFault() {
 
 Status CampaignDriver::InjectSlowPart(const SpaceStatus& status, WallTime due_time) {
   const std::string victim = ChooseNode(kAnalysisRole, 0);
-  const auto other_shard = std::ranges::find_if(status.shards, [&](const GroupSummary& shard) {
+  const auto other_shard = std::ranges::find_if(status.shards, [&](const RaftGroupSummary& shard) {
     return !shard.leader.empty() && shard.leader != victim;
   });
   if (other_shard == status.shards.end())

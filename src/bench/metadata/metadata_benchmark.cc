@@ -34,7 +34,7 @@ struct MetadataOptions {
 
 bool HasNoSnapshotInProgress(const SpaceStatus& status) {
   return std::ranges::none_of(
-      status.shards, [](const GroupSummary& shard) { return shard.usage.is_taking_snapshot; });
+      status.shards, [](const RaftGroupSummary& shard) { return shard.usage.is_taking_snapshot; });
 }
 
 // Compares a space that has many live versions with an almost empty one, in one run.
@@ -109,7 +109,7 @@ Status MetadataBenchmark::FillSpaces() {
                     static_cast<double>(population_.version_count) / fill_seconds);
   status_seconds_.clear();
   Result<SpaceStatus> status = WaitForStatus([](const SpaceStatus& candidate) {
-    return std::ranges::count(candidate.shards, "", &GroupSummary::leader) == 0 &&
+    return std::ranges::count(candidate.shards, "", &RaftGroupSummary::leader) == 0 &&
            HasNoSnapshotInProgress(candidate);
   });
   ROSTRUM_RETURN_IF_ERROR(status);
@@ -128,7 +128,7 @@ Status MetadataBenchmark::MeasureVoterAddition() {
   const TimePoint start_time = Clock::now();
   ROSTRUM_RETURN_IF_ERROR(WaitForStatus([](const SpaceStatus& status) {
     return ListUpNodes(status).size() == kNodeCount &&
-           std::ranges::all_of(status.shards, [](const GroupSummary& shard) {
+           std::ranges::all_of(status.shards, [](const RaftGroupSummary& shard) {
              return !shard.leader.empty() && shard.voters.size() == kNodeCount;
            });
   }));
@@ -149,7 +149,7 @@ Status MetadataBenchmark::MeasureSnapshot(int round) {
   const PutOptions put_options{.attributes = fmt::format(R"({{"padding":"{:60000}"}})", "")};
   const auto count_snapshots = [](const SpaceStatus& status) {
     uint64_t count = 0;
-    for (const GroupSummary& shard : status.shards) count += shard.usage.snapshot_count;
+    for (const RaftGroupSummary& shard : status.shards) count += shard.usage.snapshot_count;
     return count;
   };
   Result<Client> client = Client::Connect({space_.path(), nodes_.front()});

@@ -35,17 +35,18 @@ Result<uint64_t> BulkClient::Upload(const RemoteTransfer& transfer, const Object
                                     CallContext& call) {
   const ObjectDescriptor& object = transfer.object;
   std::vector<uint64_t> checksums(object.GetChunkCount());
-  // The streams take the chunks in order, which is the order of their replication.
+  // The connections take the chunks in order, which is the order of their replication.
   std::atomic<uint32_t> next_index = 0;
-  const auto run_stream = [&](uint32_t /*stream_index*/, CallContext& stream_call) -> Status {
+  const auto send_chunks = [&](uint32_t /*connection_index*/,
+                               CallContext& connection_call) -> Status {
     const auto check_deadline = [&] {
-      return CheckTransferDeadline(transfer, call.GetTransferDeadline(), stream_call);
+      return CheckTransferDeadline(transfer, call.GetTransferDeadline(), connection_call);
     };
     Result<std::unique_ptr<BulkConnection>> connection =
         AcquireConnection(transfer, check_deadline);
     ROSTRUM_RETURN_IF_ERROR(connection);
     const BulkConnection::StallCheck check_stall =
-        MakeStallCheck(transfer, call.GetTransferDeadline(), stream_call);
+        MakeStallCheck(transfer, call.GetTransferDeadline(), connection_call);
     Bytes staging_buffer(object.chunk_size);
     for (uint32_t index = next_index++; index < checksums.size(); index = next_index++) {
       ROSTRUM_RETURN_IF_ERROR(check_deadline());
@@ -59,18 +60,20 @@ Result<uint64_t> BulkClient::Upload(const RemoteTransfer& transfer, const Object
     ReleaseConnection(transfer.node, std::move(*connection));
     return {};
   };
-  const uint32_t stream_count = WorkerPool::ChooseThreadCount(object.size);
-  ROSTRUM_RETURN_IF_ERROR(workers_.ForEachIndex(stream_count, stream_count, call, run_stream));
+  const uint32_t connection_count = WorkerPool::ChooseThreadCount(object.size);
+  ROSTRUM_RETURN_IF_ERROR(
+      workers_.ForEachIndex(connection_count, connection_count, call, send_chunks));
   return CombineChecksums(checksums, object.chunk_size, object.size);
 }
 
 std::vector<ChunkRange> BulkClient::PlanDownload(ChunkRange chunks, uint32_t chunk_size) {
   const uint32_t chunk_count = chunks.end - chunks.begin;
-  const uint32_t stream_count = WorkerPool::ChooseThreadCount(uint64_t{chunk_count} * chunk_size);
+  const uint32_t connection_count =
+      WorkerPool::ChooseThreadCount(uint64_t{chunk_count} * chunk_size);
   std::vector<ChunkRange> ranges;
-  for (uint32_t i = 0; i < stream_count; ++i) {
-    ranges.push_back({chunks.begin + chunk_count * i / stream_count,
-                      chunks.begin + chunk_count * (i + 1) / stream_count});
+  for (uint32_t i = 0; i < connection_count; ++i) {
+    ranges.push_back({chunks.begin + chunk_count * i / connection_count,
+                      chunks.begin + chunk_count * (i + 1) / connection_count});
   }
   return ranges;
 }
@@ -78,14 +81,15 @@ std::vector<ChunkRange> BulkClient::PlanDownload(ChunkRange chunks, uint32_t chu
 Status BulkClient::Download(const RemoteTransfer& transfer, std::vector<ChunkRange>& ranges,
                             const ObjectMemory& destination, std::span<uint64_t> checksums,
                             CallContext& call) {
-  const uint32_t stream_count = std::min<size_t>(
+  const uint32_t connection_count = std::min<size_t>(
       ranges.size(), WorkerPool::ChooseThreadCount(
                          transfer.object.GetChunkOffset(transfer.object.GetChunkCount())));
   const TimePoint start_time = Clock::now();
-  Status status = workers_.ForEachIndex(
-      ranges.size(), stream_count, call, [&](uint32_t index, CallContext& stream_call) {
-        return DownloadRange(transfer, ranges[index], destination, checksums, stream_call, call);
-      });
+  Status status = workers_.ForEachIndex(ranges.size(), connection_count, call,
+                                        [&](uint32_t index, CallContext& connection_call) {
+                                          return DownloadRange(transfer, ranges[index], destination,
+                                                               checksums, connection_call, call);
+                                        });
   if (status.code() != ErrorCode::kUnavailable) return status;
   // A node that only lacks the object answers at once.
   const Duration timeout = connections_.GetSpaceAccess().suspicion_timeout;

@@ -45,15 +45,15 @@ class BulkClient {
   Result<uint64_t> Upload(const RemoteTransfer& transfer, const ObjectMemory& source,
                           CallContext& call);
 
-  // Divides `chunks` into one range for each stream.
+  // Divides `chunks` into one range for each connection.
   static std::vector<ChunkRange> PlanDownload(ChunkRange chunks, uint32_t chunk_size);
   // Removes each downloaded chunk from `ranges` and sets its checksum, so that another node can
   // supply the rest after a failure.
   Status Download(const RemoteTransfer& transfer, std::vector<ChunkRange>& ranges,
                   const ObjectMemory& destination, std::span<uint64_t> checksums,
                   CallContext& call);
-  // One stream of Download. `call` belongs to the calling thread, and `parent_call` supplies the
-  // deadline and receives the progress.
+  // One connection of Download. `call` belongs to the calling thread, and `parent_call` supplies
+  // the deadline and receives the progress.
   Status DownloadRange(const RemoteTransfer& transfer, ChunkRange& range,
                        const ObjectMemory& destination, std::span<uint64_t> checksums,
                        CallContext& call, const CallContext& parent_call);

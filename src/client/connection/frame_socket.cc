@@ -28,9 +28,9 @@ void FrameSocket::QueueFrame(uint32_t type_id, uint64_t call_id, ByteView payloa
 Result<size_t> FrameSocket::SendQueuedBytes() {
   iovec buffer{output_.data() + sent_size_, output_.size() - sent_size_};
   const bool has_attachment =
-      !attachments_.empty() && attachments_.front().stream_offset == total_sent_size_;
+      !attachments_.empty() && attachments_.front().send_offset == total_sent_size_;
   if (const size_t next_index = has_attachment ? 1 : 0; next_index < attachments_.size()) {
-    buffer.iov_len = attachments_[next_index].stream_offset - total_sent_size_;
+    buffer.iov_len = attachments_[next_index].send_offset - total_sent_size_;
   }
   msghdr message{.msg_iov = &buffer, .msg_iovlen = 1};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};

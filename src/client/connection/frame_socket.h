@@ -35,7 +35,7 @@ class FrameSocket {
 
  private:
   struct Attachment {
-    uint64_t stream_offset = 0;
+    uint64_t send_offset = 0;
     FileDescriptor descriptor;
   };
 

@@ -34,7 +34,7 @@ Result<BacklogPage> BacklogScanner::ReadNextPage(const PageReader& read_page) {
   const auto shard =
       static_cast<uint32_t>(std::ranges::min_element(cursors_, is_behind) - cursors_.begin());
   Result<NameStatePage> source = read_page(
-      {.shard = GroupId{shard}, .pattern = pattern_, .start_after = cursors_[shard].value()});
+      {.shard = RaftGroupId{shard}, .pattern = pattern_, .start_after = cursors_[shard].value()});
   ROSTRUM_RETURN_IF_ERROR(source);
 
   BacklogPage page;

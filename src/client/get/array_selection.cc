@@ -115,7 +115,7 @@ std::optional<BoxCopy> PlanBoxCopy(const ResolvedSelection& selection, const Sto
   const std::vector<int64_t> result_strides =
       result.strides.empty() ? ComputeContiguousStrides(result) : result.strides;
   const size_t axis_count = selection.axes.size();
-  ByteSelection bytes{.offset = array.offset, .run_size = stored.item_size};
+  ByteSelection bytes{.offset = array.offset, .span_size = stored.item_size};
   ArrayView destination{.item_size = stored.item_size,
                         .shape = std::vector<uint64_t>(axis_count),
                         .strides = std::vector<int64_t>(axis_count)};

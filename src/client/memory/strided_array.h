@@ -33,22 +33,22 @@ class StridedArray {
   };
 
   void DetectTransposition();
-  std::byte* GetRunAddress(uint64_t run_index) const;
-  // Calls `copy_runs(address, stride, position, run_size, run_count)` for the positions `begin` to
-  // `end` after `offset`, once for each row of the innermost dimension.
+  std::byte* GetSpanAddress(uint64_t span_index) const;
+  // Calls `copy_spans(address, stride, position, span_size, span_count)` for the positions `begin`
+  // to `end` after `offset`, once for each row of the innermost dimension.
   template <typename Function>
-  void ForEachRow(uint64_t offset, uint64_t begin, uint64_t end, Function copy_runs) const;
-  // Like ForEachRow for positions 0 to `size`. If the array is transposed, it passes the same runs
-  // of consecutive planes to `copy_matrix(address, stride, position, run_count, plane_count)`.
+  void ForEachRow(uint64_t offset, uint64_t begin, uint64_t end, Function copy_spans) const;
+  // Like ForEachRow for positions 0 to `size`. If the array is transposed, it passes the same spans
+  // of consecutive planes to `copy_matrix(address, stride, position, span_count, plane_count)`.
   template <typename RowFunction, typename MatrixFunction>
-  void ForEachBlock(uint64_t offset, uint64_t size, RowFunction copy_runs,
+  void ForEachBlock(uint64_t offset, uint64_t size, RowFunction copy_spans,
                     MatrixFunction copy_matrix) const;
 
   std::byte* data_;
   uint64_t size_;
-  uint64_t run_size_;                  // The array consists of contiguous runs of this size.
-  std::vector<Dimension> dimensions_;  // They index the runs, innermost first.
-  // If the array is transposed, runs that are `plane_size_` apart in C order share a cache line.
+  uint64_t span_size_;                 // The array consists of contiguous spans of this size.
+  std::vector<Dimension> dimensions_;  // They index the spans, innermost first.
+  // If the array is transposed, spans that are `plane_size_` apart in C order share a cache line.
   uint64_t plane_size_ = 0;
   Dimension planes_;  // The dimension along which they do.
 };

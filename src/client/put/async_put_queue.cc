@@ -34,7 +34,7 @@ Result<PutFuture> AsyncPutQueue::Submit(std::unique_ptr<PutOperation> operation,
   }));
   ROSTRUM_RETURN_IF_ERROR(operation->SendAttempt(call));
   auto future = std::make_shared<PutFuture::Impl>();
-  if (!operation->OwnsSource() || operation->HasOutcome() || ledger_.IsExiting()) {
+  if (!operation->OwnsSource() || operation->HasOutcome() || put_table_.IsExiting()) {
     // An uploaded object has no local copy to resend. Its replication overlapped the upload, so
     // waiting for the commit takes less time than making a copy would.
     Result<VersionInfo> result = operation->Finish(call);
@@ -50,7 +50,7 @@ Result<PutFuture> AsyncPutQueue::Submit(std::unique_ptr<PutOperation> operation,
                                RunningPut{operation->name(), operation->step()});
     submitted_puts_.push_back(
         {std::move(operation), CallContext(call.deadline(), {}), future, submitted_count_});
-    ledger_.RecordStart(call.deadline());
+    put_table_.RecordStart(call.deadline());
     has_submitted_puts_ = true;
   }
   put_submitted_.notify_one();
@@ -123,7 +123,7 @@ void AsyncPutQueue::Close() {
   // Without a connection, the remaining puts fail at once.
   CallContext call({.timeout = kReplyMargin});
   std::ignore = WaitForSubmittedPuts(call);
-  ledger_.PrintFailures(this);
+  put_table_.PrintFailures(this);
   const std::lock_guard lock(mutex_);
   is_closed_ = true;
   put_submitted_.notify_one();
@@ -165,7 +165,7 @@ void AsyncPutQueue::ResolveFuture(PutFuture::Impl& future, std::string_view name
                                   Result<VersionInfo> result) {
   std::function<void()> mark_observed;
   if (!result.ok()) {
-    mark_observed = ledger_.RecordFailure(
+    mark_observed = put_table_.RecordFailure(
         this, MakeError(result.code(), "the asynchronous put of {:?} failed: {}", name,
                         result.status().message()));
   }
@@ -176,7 +176,7 @@ void AsyncPutQueue::EndPut(Put& put, Result<VersionInfo> result) {
   const std::string name = std::exchange(put.operation, nullptr)->name();
   const bool lacks_capacity = result.code() == ErrorCode::kBackpressure;
   ResolveFuture(*put.future, name, std::move(result));
-  ledger_.RecordEnd();
+  put_table_.RecordEnd();
   const std::lock_guard lock(mutex_);
   for (Removal& removal : removals_) {
     if (lacks_capacity && removal.put_numbers.contains(put.number)) {

@@ -14,8 +14,8 @@
 #include <vector>
 
 #include "client/put/put_future.h"
-#include "client/put/put_ledger.h"
 #include "client/put/put_operation.h"
+#include "client/put/put_table.h"
 
 namespace rostrum::client {
 
@@ -42,7 +42,7 @@ class AsyncPutQueue : public std::enable_shared_from_this<AsyncPutQueue> {
   // which may depend on the removal. If that succeeds, only their futures report this failure.
   Status RunRemoval(const PutFilter& filter, const std::function<Status()>& remove_versions);
   // Returns a failure that neither its future nor this method has returned.
-  Status TakeFailure() { return ledger_.TakeFailure(this); }
+  Status TakeFailure() { return put_table_.TakeFailure(this); }
   // Prints those failures, and lets the thread exit. Requires that the connections are closed.
   void Close();
 
@@ -72,7 +72,7 @@ class AsyncPutQueue : public std::enable_shared_from_this<AsyncPutQueue> {
   void RunThread();
   void WaitForProgress(const std::list<Put>& puts);
 
-  PutLedger& ledger_ = PutLedger::GetInstance();
+  PutTable& put_table_ = PutTable::GetInstance();
   std::mutex mutex_;
   std::condition_variable slot_released_;
   std::condition_variable put_submitted_;

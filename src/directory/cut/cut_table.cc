@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMaxCutCount = 16;
 constexpr size_t kMaxPartsPerReply = 4;  // Bounds one step of the consensus loop.
 
-Status MakeUnknownCutError(GroupId shard) {
+Status MakeUnknownCutError(RaftGroupId shard) {
   return MakeError(ErrorCode::kNotFound,
                    "the cut of shard {} has expired, or the shard's leader has changed",
                    ToInteger(shard));

@@ -14,7 +14,8 @@ namespace rostrum {
 
 // Declares a version lost (P5) once it has had no live replica for a grace period, a last
 // probe finds no copy on its former holders, and its lineage has failed to regenerate it.
-// The verdict is revocable, because a dead holder may return. StepLossJudge decides if it is final.
+// The verdict is revocable, because a dead holder may return. StepLossChecker decides if it is
+// final.
 class LossDetector {
  public:
   explicit LossDetector(const LeaderContext& context) : context_(context) {}

@@ -174,7 +174,7 @@ NameId Catalog::AddNameRow(NameRow row) {
   return id;
 }
 
-void Catalog::AssignOrigin(NameId id, uint64_t time_ms, std::optional<GroupId> issuer) {
+void Catalog::AssignOrigin(NameId id, uint64_t time_ms, std::optional<RaftGroupId> issuer) {
   const NameRow& row = GetName(id);
   // A recovery can lose the origin together with every version.
   const Version skipped_count =
@@ -206,7 +206,7 @@ void Catalog::ReclaimName(NameId id) {
   sorted_names_.EraseId(id);
   hashed_names_.EraseId(id);
   EraseName(id);
-  row.put_horizon = 0;
+  row.min_put_timestamp = 0;
   row.reclaim_count = 0;
   if (row.details.size() > 0) row.details.GetMutableValue().previous_deletion_epoch = {};
   reclaimed_names_.AddRow(std::move(row));

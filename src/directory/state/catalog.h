@@ -114,9 +114,10 @@ class Catalog {
   NameId AddName(std::string_view name);
   // Call before each put. A name that is new, or has only imported versions, gets an origin. See
   // name_origin.h. ShardRules::kRelease2 has no `issuer`, and its counters need not increase.
-  void AssignOrigin(NameId id, uint64_t time_ms, std::optional<GroupId> issuer);
+  void AssignOrigin(NameId id, uint64_t time_ms, std::optional<RaftGroupId> issuer);
   void ImportOrigins(NameId id, const boost::container::flat_map<Version, uint64_t>& origins);
-  // Moves the row, without its `put_horizon`, to the reclaimed names, unless it has a live version.
+  // Moves the row, without its `min_put_timestamp`, to the reclaimed names, unless it has a live
+  // version.
   void ReclaimName(NameId id);
   // Hides the stream's names from FindName and VisitNames without visiting them. Their rows and
   // versions stay until they are erased. `epoch` must exceed that of the stream's last deletion.

@@ -14,11 +14,11 @@
 #include "directory/state/event_sequence_set.h"
 #include "directory/state/number_history.h"
 #include "directory/state/replica_policy.h"
+#include "directory/state/retained_sequences.h"
 #include "directory/state/sequence_steps.h"
 #include "directory/state/snapshot_table.h"
 #include "directory/state/sparse_field.h"
 #include "directory/state/step_history.h"
-#include "directory/state/surviving_integers.h"
 #include "protocol/recovery_generation.h"
 #include "protocol/run_record.h"
 #include "protocol/version_set.h"
@@ -66,7 +66,7 @@ struct NameDetails {
   SparseField<NumberHistory> valid_steps;  // See NameRow::GetValidSteps.
   SparseField<OldSteps> old_steps;         // Of NameRow::steps.
   SparseField<OldSteps> old_valid_steps;
-  SparseField<SurvivingIntegers> surviving_integers;
+  SparseField<RetainedSequences> retained_sequences;
   // Only an acknowledgement or a retirement of the numbers that a recovery skipped has added the
   // name, so it may never have been put. Patterns omit it.
   bool is_unconfirmed = false;
@@ -77,7 +77,8 @@ struct NameDetails {
 struct NameRow {
   boost::container::string text;  // Has 22 characters in 24 bytes; std::string has 15 in 32.
   Version latest_version = 0;
-  uint64_t put_horizon = 0;  // The highest timestamp that PutHistory has evicted for this name.
+  uint64_t min_put_timestamp =
+      0;  // The highest timestamp that PutHistory has evicted for this name.
   NumberHistory sequences;
   NumberHistory steps;
   SparseField<NameDetails> details;

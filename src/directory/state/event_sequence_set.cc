@@ -32,7 +32,7 @@ void ForgetOldestSegment(EventSequenceSet& set) {
   for (size_t index = 0; index < segment.GetRecordCount(); ++index) {
     const OldEventSequences::Record record = segment.GetRecord(index);
     if (SequenceEntry* entry = FindEntry(set.entries, record.source))
-      entry->forgotten_floor = std::max(entry->forgotten_floor, record.numbers.last);
+      entry->max_evicted_number = std::max(entry->max_evicted_number, record.numbers.last);
   }
   segments.erase(segments.begin());
 }
@@ -80,7 +80,8 @@ EventSequenceSet::Membership EventSequenceSet::GetMembership(const Sequence& seq
     return sequence.source.origin < min_origin ? Membership::kForgotten : Membership::kAbsent;
   }
   if (entry->numbers.Contains(sequence.number)) return Membership::kPresent;
-  return sequence.number <= entry->forgotten_floor ? Membership::kForgotten : Membership::kAbsent;
+  return sequence.number <= entry->max_evicted_number ? Membership::kForgotten
+                                                      : Membership::kAbsent;
 }
 
 bool EventSequenceSet::IsValid() const {
@@ -95,7 +96,7 @@ void EventSequenceSet::Insert(const Sequence& sequence, Version output,
   if (entry == nullptr) {
     if (entries.size() == kMaxSourceCount) {
       for (const SequenceEntry& evicted : EvictSources(*this)) {
-        if (!max_old_segment_count || evicted.forgotten_floor != 0)
+        if (!max_old_segment_count || evicted.max_evicted_number != 0)
           ForgetOrigin(*this, evicted.source.origin);
         if (max_old_segment_count) KeepRanges(*this, evicted.source, evicted.numbers.ListRanges());
       }
@@ -112,7 +113,7 @@ void EventSequenceSet::Insert(const Sequence& sequence, Version output,
     if (max_old_segment_count) {
       KeepRanges(*this, entry->source, {ranges.begin(), first_kept});
     } else {
-      entry->forgotten_floor = std::max(entry->forgotten_floor, std::prev(first_kept)->last);
+      entry->max_evicted_number = std::max(entry->max_evicted_number, std::prev(first_kept)->last);
     }
     ranges.erase(ranges.begin(), first_kept);
   }
@@ -132,7 +133,8 @@ void EventSequenceSet::ForgetOthers(const std::map<uint64_t, VersionSet>& known_
         if (gap.first > range.first)
           entry.numbers.InsertRange({range.first, std::min(gap.first - 1, range.last)});
         if (gap.first > range.last) break;
-        entry.forgotten_floor = std::max(entry.forgotten_floor, std::min(gap.last, range.last));
+        entry.max_evicted_number =
+            std::max(entry.max_evicted_number, std::min(gap.last, range.last));
         range.first = std::min(gap.last, range.last) + 1;
       }
     }

@@ -26,8 +26,8 @@ struct EventSequenceSet {
   struct Entry {
     SequenceSource source;
     VersionSet numbers;
-    Version forgotten_floor = 0;  // Up to here, an absent number may have committed.
-    Version last_output = 0;      // The version that the latest number committed as.
+    Version max_evicted_number = 0;  // Up to here, an absent number may have committed.
+    Version last_output = 0;         // The version that the latest number committed as.
   };
 
   std::vector<Entry> entries;   // Sorted by `source.id`.

@@ -11,7 +11,7 @@ namespace rostrum {
 
 inline constexpr int kOriginCounterBitCount = 44;
 
-constexpr uint64_t MakeOrigin(GroupId shard, uint64_t counter) {
+constexpr uint64_t MakeOrigin(RaftGroupId shard, uint64_t counter) {
   return ((uint64_t{ToInteger(shard)} + 1) << kOriginCounterBitCount) + counter;
 }
 

@@ -13,14 +13,15 @@ namespace {
 constexpr size_t kMaxRetiredRangeCount = 256;
 
 std::optional<uint64_t> GetHighestInteger(const NameRow& name) {
-  if (name.sequences.GetRunCount() == 0) return std::nullopt;
+  if (name.sequences.GetProgressionCount() == 0) return std::nullopt;
   return name.sequences.GetLastNumber();
 }
 
 std::optional<uint64_t> FindLowerInteger(const NameRow& name, uint64_t number) {
   if (GetHighestInteger(name) < number) return GetHighestInteger(name);
-  const std::vector<NumberRun> runs = SubtractRange(name.sequences.ListRuns(), number, UINT64_MAX);
-  return runs.empty() ? std::nullopt : std::optional(runs.back().last);
+  const std::vector<Progression> progressions =
+      SubtractRange(name.sequences.ListProgressions(), number, UINT64_MAX);
+  return progressions.empty() ? std::nullopt : std::optional(progressions.back().last);
 }
 
 std::optional<uint64_t> GetInteger(const VersionRow& row) {
@@ -41,10 +42,10 @@ SequenceSteps& PrepareSequenceSteps(NameRow& name) {
         name.GetSteps().GetBounds().highest;
   if (name.sequences.IsFull()) {
     steps.min_checkable_number = name.sequences.GetFirstNumber();
-    // The change can evict the first run.
+    // The change can evict the first progression.
     if (steps.min_repeatable_number)
       steps.min_repeatable_number =
-          std::max(*steps.min_repeatable_number, name.sequences.GetRun(1).first);
+          std::max(*steps.min_repeatable_number, name.sequences.GetProgression(1).first);
   }
   return steps;
 }
@@ -53,8 +54,9 @@ SequenceSteps& PrepareSequenceSteps(NameRow& name) {
 void AllowRepeats(NameRow& name, uint64_t first) {
   if (!GetHighestInteger(name)) return;
   std::optional<uint64_t>& min_number = PrepareSequenceSteps(name).min_repeatable_number;
-  // The name may have forgotten the integers below its first, and the change can evict a run.
-  first = std::max(first, name.sequences.GetRun(name.sequences.IsFull() ? 1 : 0).first);
+  // The name may have forgotten the integers below its first, and the change can evict a
+  // progression.
+  first = std::max(first, name.sequences.GetProgression(name.sequences.IsFull() ? 1 : 0).first);
   min_number = std::min(first, min_number.value_or(first));
 }
 
@@ -66,41 +68,41 @@ void EraseIntegers(NameRow& name, uint64_t first, uint64_t last) {
   name.sequences.EraseRange(first, last);
 }
 
-// `spared_ids` committed after the call of the rollback.
+// `exempt_ids` committed after the call of the rollback.
 void EraseTrackedSequences(Catalog& catalog, NameId name, int64_t step,
-                           std::span<const VersionId> spared_ids, ShardRules rules) {
+                           std::span<const VersionId> exempt_ids, ShardRules rules) {
   NameRow& row = catalog.GetMutableName(name);
   SequenceSteps& steps = PrepareSequenceSteps(row);
-  std::vector<SequenceSteps::Run> runs = steps.ExtractAfterStep(step);
+  std::vector<SequenceSteps::Progression> progressions = steps.ExtractAfterStep(step);
   // While NameRow::sequences is full, the erasure of a forgotten integer would be undone by the
   // next.
-  if (rules >= ShardRules::kRelease4) std::ranges::reverse(runs);
-  std::set<std::pair<uint64_t, uint64_t>> spared_sequences;
-  for (const VersionId id : spared_ids) {
+  if (rules >= ShardRules::kRelease4) std::ranges::reverse(progressions);
+  std::set<std::pair<uint64_t, uint64_t>> exempt_sequences;
+  for (const VersionId id : exempt_ids) {
     const VersionRow& version = catalog.GetVersion(id);
     for (const auto& [number, source] : version.sequence) {
-      spared_sequences.emplace(source.id, number);
+      exempt_sequences.emplace(source.id, number);
       steps.Append({source, number}, version.step, number - 1);
     }
   }
-  for (const SequenceSteps::Run& run : runs) {
-    if (run.source_id != 0) {
+  for (const SequenceSteps::Progression& progression : progressions) {
+    if (progression.source_id != 0) {
       catalog.UpdateEventSequences(name, [&](EventSequenceSet& set) {
-        for (uint64_t index = std::min(run.count, row.latest_version); index-- > 0;) {
-          const uint64_t number = run.GetNumber(index);
-          if (!spared_sequences.contains({run.source_id, number}))
-            set.Erase({{run.source_id}, number});
+        for (uint64_t index = std::min(progression.count, row.latest_version); index-- > 0;) {
+          const uint64_t number = progression.GetNumber(index);
+          if (!exempt_sequences.contains({progression.source_id, number}))
+            set.Erase({{progression.source_id}, number});
         }
       });
       continue;
     }
-    uint64_t last = run.GetNumber(run.count - 1);
-    // The integers above a spared one committed even later.
-    if (!spared_sequences.empty() && spared_sequences.begin()->first == 0) {
-      if (spared_sequences.begin()->second <= run.first_number) continue;
-      last = std::min(last, spared_sequences.begin()->second - 1);
+    uint64_t last = progression.GetNumber(progression.count - 1);
+    // The integers above an exempt one committed even later.
+    if (!exempt_sequences.empty() && exempt_sequences.begin()->first == 0) {
+      if (exempt_sequences.begin()->second <= progression.first_number) continue;
+      last = std::min(last, exempt_sequences.begin()->second - 1);
     }
-    EraseIntegers(row, run.first_number, last);
+    EraseIntegers(row, progression.first_number, last);
   }
 }
 
@@ -111,11 +113,11 @@ void ForgetUntrackedEventSequences(Catalog& catalog, NameId name, int64_t step) 
   if (std::min(steps.max_untracked_event_step, steps.max_retired_event_step) <= step) return;
   steps.max_untracked_event_step = steps.max_retired_event_step = step;
   std::map<uint64_t, VersionSet> known_numbers;
-  for (const SequenceSteps::Run& run : steps.runs) {
-    if (run.source_id == 0) continue;
-    const uint64_t last = run.GetNumber(run.count - 1);
-    known_numbers[run.source_id].InsertRange(
-        {run.number_stride == 1 ? run.first_number : last, last});
+  for (const SequenceSteps::Progression& progression : steps.progressions) {
+    if (progression.source_id == 0) continue;
+    const uint64_t last = progression.GetNumber(progression.count - 1);
+    known_numbers[progression.source_id].InsertRange(
+        {progression.number_stride == 1 ? progression.first_number : last, last});
   }
   const std::span<const VersionId> ids = catalog.GetVersions(name);
   for (const VersionId id : ids.last(std::min(ids.size(), EventSequenceSet::kMaxSourceCount))) {
@@ -127,55 +129,60 @@ void ForgetUntrackedEventSequences(Catalog& catalog, NameId name, int64_t step) 
                                [&](EventSequenceSet& set) { set.ForgetOthers(known_numbers); });
 }
 
-SurvivingIntegers& GetSurvivors(NameRow& name) {
-  return name.details.GetMutableValue().surviving_integers.GetMutableValue();
+RetainedSequences& GetSurvivors(NameRow& name) {
+  return name.details.GetMutableValue().retained_sequences.GetMutableValue();
 }
 
-void RaiseBound(std::optional<SurvivingIntegers::Bound>& bound, SurvivingIntegers::Bound value) {
+void RaiseBound(std::optional<RetainedSequences::Bound>& bound, RetainedSequences::Bound value) {
   if (bound) value.max_number = std::max(value.max_number, bound->max_number);
   bound = value;
 }
 
 // True if `steps` tracks integers, and each one equals its step.
 bool TracksStepsAsIntegers(const SequenceSteps& steps) {
-  const auto equals_steps = [](const SequenceSteps::Run& run) {
-    return run.source_id == 0 && std::cmp_equal(run.first_number, run.first_step) &&
-           (run.count == 1 || run.number_stride == run.step_stride);
+  const auto equals_steps = [](const SequenceSteps::Progression& progression) {
+    return progression.source_id == 0 &&
+           std::cmp_equal(progression.first_number, progression.first_step) &&
+           (progression.count == 1 || progression.number_stride == progression.step_stride);
   };
-  return !steps.runs.empty() && std::ranges::all_of(steps.runs, equals_steps);
+  return !steps.progressions.empty() && std::ranges::all_of(steps.progressions, equals_steps);
 }
 
 // The same for the integers of releases 0.1 and 0.2, which tracked none.
 bool HasOnlyUntrackedStepsAsIntegers(const NameRow& name) {
-  if (!name.details->sequence_steps->runs.empty() || !GetHighestInteger(name) ||
-      name.steps.GetRunCount() == 0)
+  if (!name.details->sequence_steps->progressions.empty() || !GetHighestInteger(name) ||
+      name.steps.GetProgressionCount() == 0)
     return false;
   return name.sequences.GetFirstNumber() == name.steps.GetFirstNumber() &&
-         std::ranges::all_of(name.sequences.ListRuns(), [&](const NumberRun& run) {
-           return name.steps.Contains(run.first) && name.steps.Contains(run.last);
-         });
+         std::ranges::all_of(name.sequences.ListProgressions(),
+                             [&](const Progression& progression) {
+                               return name.steps.Contains(progression.first) &&
+                                      name.steps.Contains(progression.last);
+                             });
 }
 
 // True if `number` or a higher integer is known to have survived the name's rollbacks, and
-// SurvivingIntegers would not remember it once it is erased.
+// RetainedSequences would not remember it once it is erased.
 bool HasSurvivorFrom(const Catalog& catalog, NameId name, uint64_t number) {
   const NameDetails& details = catalog.GetName(name).details.GetValue();
   std::span<const VersionId> ids = catalog.GetVersions(name);
   if (!ids.empty()) {
     const std::optional<uint64_t> last = GetInteger(catalog.GetVersion(ids.back()));
-    if (last && details.surviving_integers->stepless_numbers.Contains(*last))
+    if (last && details.retained_sequences->stepless_numbers.Contains(*last))
       ids = catalog.GetVersionsByStep(name, kMaxStep);
   }
   return (!ids.empty() && GetInteger(catalog.GetVersion(ids.back())) >= number) ||
-         std::ranges::any_of(details.sequence_steps->runs, [&](const SequenceSteps::Run& run) {
-           return run.source_id == 0 && run.GetNumber(run.count - 1) >= number;
-         });
+         std::ranges::any_of(details.sequence_steps->progressions,
+                             [&](const SequenceSteps::Progression& progression) {
+                               return progression.source_id == 0 &&
+                                      progression.GetNumber(progression.count - 1) >= number;
+                             });
 }
 
 }  // namespace
 
 void RecordSteplessInteger(NameRow& name, const CommitRequest& request) {
-  if (name.steps.GetRunCount() == 0) {
+  if (name.steps.GetProgressionCount() == 0) {
     // A name without steps has no rollback, and needs no details.
     if (!request.metadata.step || !GetHighestInteger(name)) return;
     GetSurvivors(name).max_forgotten_stepless_number = GetHighestInteger(name);
@@ -184,12 +191,13 @@ void RecordSteplessInteger(NameRow& name, const CommitRequest& request) {
   }
   if (request.metadata.step || !request.sequence || request.sequence_source.id != 0) return;
   PrepareSequenceSteps(name);
-  SurvivingIntegers& survivors = GetSurvivors(name);
+  RetainedSequences& survivors = GetSurvivors(name);
   NumberHistory& numbers = survivors.stepless_numbers;
-  // The insertion can add two runs.
-  while (numbers.GetRunCount() + 2 > NumberHistory::kMaxRunCount) {
-    survivors.max_forgotten_stepless_number = std::max(
-        survivors.max_forgotten_stepless_number, std::optional(numbers.ExtractFirstRun().last));
+  // The insertion can add two progressions.
+  while (numbers.GetProgressionCount() + 2 > NumberHistory::kMaxProgressionCount) {
+    survivors.max_forgotten_stepless_number =
+        std::max(survivors.max_forgotten_stepless_number,
+                 std::optional(numbers.ExtractFirstProgression().last));
   }
   numbers.InsertNumber(*request.sequence);
 }
@@ -208,11 +216,12 @@ void RecordStep(NameRow& name, const CommitRequest& request, ShardRules rules) {
   if (request.sequence) {
     PrepareSequenceSteps(name).Append({request.sequence_source, *request.sequence}, *step,
                                       FindLowerInteger(name, *request.sequence));
-    PrepareSequenceSteps(name).EvictRuns(name.details->event_sequences->entries.size(),
-                                         rules >= ShardRules::kRelease4);
+    PrepareSequenceSteps(name).EvictProgressions(name.details->event_sequences->entries.size(),
+                                                 rules >= ShardRules::kRelease4);
   }
   // Most names need no details.
-  if (name.details.size() == 0 && name.steps.GetRunCount() + 1 < NumberHistory::kMaxRunCount)
+  if (name.details.size() == 0 &&
+      name.steps.GetProgressionCount() + 1 < NumberHistory::kMaxProgressionCount)
     return name.steps.Append(*step);
   NameDetails& details = name.details.GetMutableValue();
   AppendStep(name.steps, details.old_steps, *step);
@@ -280,7 +289,7 @@ void RollBackHistory(Catalog& catalog, NameId name, int64_t step, ShardRules rul
     return;
   }
   NameRow& row = catalog.GetMutableName(name);
-  const std::span<const VersionId> spared_ids =
+  const std::span<const VersionId> exempt_ids =
       catalog.GetVersionsByStep(name, kMaxStep)
           .subspan(catalog.GetVersionsByStep(name, step).size());
   NameDetails& details = row.details.GetMutableValue();
@@ -290,7 +299,7 @@ void RollBackHistory(Catalog& catalog, NameId name, int64_t step, ShardRules rul
   }
   NumberHistory& valid_steps = details.valid_steps.GetMutableValue();
   EraseStepsAfter(valid_steps, details.old_valid_steps, step);
-  for (const VersionId id : spared_ids)
+  for (const VersionId id : exempt_ids)
     AppendStep(valid_steps, details.old_valid_steps, catalog.GetVersion(id).step);
   if (row.details->sequence_steps.size() == 0 && !GetHighestInteger(row) &&
       row.details->event_sequences->entries.empty())
@@ -298,11 +307,11 @@ void RollBackHistory(Catalog& catalog, NameId name, int64_t step, ShardRules rul
   const bool infers_steps = rules >= ShardRules::kRelease4 && HasOnlyUntrackedStepsAsIntegers(row);
   const bool uses_steps_as_integers =
       infers_steps || TracksStepsAsIntegers(row.details->sequence_steps.GetValue());
-  EraseTrackedSequences(catalog, name, step, spared_ids, rules);
+  EraseTrackedSequences(catalog, name, step, exempt_ids, rules);
   ForgetUntrackedEventSequences(catalog, name, step);
   SequenceSteps& steps = PrepareSequenceSteps(row);
   steps.pending_rollback_step = std::min(step, steps.pending_rollback_step.value_or(step));
-  std::optional<uint64_t> first_undone = steps.RollBackOldRuns(step);
+  std::optional<uint64_t> first_undone = steps.RollBackOldProgressions(step);
   while (first_undone && IsKnownSurvivor(row, *first_undone)) ++*first_undone;
   // The rolled-back integers then begin right above `step`.
   if (!first_undone && rules >= ShardRules::kRelease3Revision3 && uses_steps_as_integers &&
@@ -314,7 +323,7 @@ void RollBackHistory(Catalog& catalog, NameId name, int64_t step, ShardRules rul
     EraseUntrackedIntegers(catalog, name, first_repeat, ShardRules::kRelease3Revision3);
     // A counter can look like the steps. A repeat of a kept integer above `step` shows that it is.
     if (infers_steps && step >= 0) {
-      std::optional<SurvivingIntegers::Bound>& retained = GetSurvivors(row).retained;
+      std::optional<RetainedSequences::Bound>& retained = GetSurvivors(row).retained;
       RaiseBound(retained,
                  {static_cast<uint64_t>(step), std::min(step, retained ? retained->step : step)});
     }
@@ -329,7 +338,7 @@ void EraseUntrackedIntegers(Catalog& catalog, NameId name, const CommitRequest& 
   const bool protects_survivors = rules >= ShardRules::kRelease3Revision2;
   NameRow& row = catalog.GetMutableName(name);
   if (protects_survivors) {
-    if (row.details->surviving_integers->erased) {
+    if (row.details->retained_sequences->erased) {
       int64_t& erased_step = GetSurvivors(row).erased.value().step;
       erased_step = std::min(erased_step, *step);
     }
@@ -351,7 +360,7 @@ void EraseUntrackedIntegers(Catalog& catalog, NameId name, const CommitRequest& 
   steps.max_untracked_step = std::min(steps.max_untracked_step, step);
   const bool may_have_survived = !trusts_put || HasSurvivorFrom(catalog, name, *put.sequence);
   if (protects_survivors && highest && (!trusts_put || highest >= put.sequence)) {
-    SurvivingIntegers& survivors = GetSurvivors(row);
+    RetainedSequences& survivors = GetSurvivors(row);
     if (may_have_survived) {
       RaiseBound(
           survivors.retained,

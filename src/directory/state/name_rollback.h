@@ -21,8 +21,8 @@ void TrackRollback(Catalog& catalog, VersionId id);
 
 // Stops the retired versions that `request` covers from counting as newer than the live ones.
 void RollBackRetiredVersions(Catalog& catalog, NameId name, const RetireAfterStepRequest& request);
-// Forgets the retired steps above `step`, and their sequences. It runs before the name's first put
-// since the rollback, so that a rollback visits no reclaimed name. Idempotent.
+// Forgets the retired steps above `step`, and their sequences. It progressions before the name's
+// first put since the rollback, so that a rollback visits no reclaimed name. Idempotent.
 void RollBackHistory(Catalog& catalog, NameId name, int64_t step, ShardRules rules);
 // Call before every put. The integers that SequenceSteps does not track, and that a rollback may
 // have undone, become too old to check. Before ShardRules::kRelease4, they were forgotten from the

@@ -29,7 +29,7 @@ struct NameHistory {
   SparseField<NumberHistory> valid_steps;
   SparseField<OldSteps> old_steps;
   SparseField<OldSteps> old_valid_steps;
-  SparseField<SurvivingIntegers> surviving_integers;
+  SparseField<RetainedSequences> retained_sequences;
 };
 
 boost::container::flat_map<Version, uint64_t> ListOrigins(const Catalog& catalog, NameId name,
@@ -64,7 +64,7 @@ NameState DescribeName(const Catalog& catalog, NameId name, const NameRow& row) 
   history.valid_steps = row.details->valid_steps;
   history.old_steps = row.details->old_steps;
   history.old_valid_steps = row.details->old_valid_steps;
-  history.surviving_integers = row.details->surviving_integers;
+  history.retained_sequences = row.details->retained_sequences;
   for (const VersionId id : catalog.GetVersions(name)) {
     const VersionRow& version = catalog.GetVersion(id);
     state.live_versions.InsertRange({version.version, version.version});
@@ -119,7 +119,7 @@ Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
       request.history.empty() ? NameHistory() : Decode<NameHistory>(request.history);
   if (!history.ok() || !history->sequences.IsValid() || !history->steps.IsValid() ||
       !history->event_sequences.IsValid() || !history->valid_steps->IsValid() ||
-      !history->surviving_integers->stepless_numbers.IsValid()) {
+      !history->retained_sequences->stepless_numbers.IsValid()) {
     return MakeError(ErrorCode::kInvalidArgument, "the history of {:?} is malformed", request.name);
   }
 
@@ -157,7 +157,7 @@ Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
     details.valid_steps = history->valid_steps;
     details.old_steps = history->old_steps;
     details.old_valid_steps = history->old_valid_steps;
-    details.surviving_integers = history->surviving_integers;
+    details.retained_sequences = history->retained_sequences;
   }
   if (!history->event_sequences.entries.empty()) {
     catalog.UpdateEventSequences(name,

@@ -10,103 +10,116 @@
 namespace rostrum {
 namespace {
 
-constexpr size_t kWordsPerRun = 3;
+constexpr size_t kWordsPerProgression = 3;
 
 }  // namespace
 
-std::vector<NumberRun> SubtractRange(const std::vector<NumberRun>& runs, uint64_t first,
-                                     uint64_t last) {
-  std::vector<NumberRun> parts;
-  for (const NumberRun& run : runs) {
+std::vector<Progression> SubtractRange(const std::vector<Progression>& progressions, uint64_t first,
+                                       uint64_t last) {
+  std::vector<Progression> parts;
+  for (const Progression& progression : progressions) {
     const auto round_down = [&](uint64_t bound) {
-      return bound >= run.last ? run.last : bound - (bound - run.first) % run.stride;
+      return bound >= progression.last ? progression.last
+                                       : bound - (bound - progression.first) % progression.stride;
     };
-    if (run.first < first) parts.push_back({run.first, round_down(first - 1), run.stride});
-    if (run.last > last) {
+    if (progression.first < first)
+      parts.push_back({progression.first, round_down(first - 1), progression.stride});
+    if (progression.last > last) {
       parts.push_back(
-          {run.first > last ? run.first : round_down(last) + run.stride, run.last, run.stride});
+          {progression.first > last ? progression.first : round_down(last) + progression.stride,
+           progression.last, progression.stride});
     }
   }
   return parts;
 }
 
-NumberRun NumberHistory::GetRun(size_t index) const {
-  const uint64_t* run = words.begin() + index * kWordsPerRun;
-  return run + 1 == words.end() ? NumberRun{run[0], run[0]} : NumberRun{run[0], run[1], run[2]};
+Progression NumberHistory::GetProgression(size_t index) const {
+  const uint64_t* progression = words.begin() + index * kWordsPerProgression;
+  return progression + 1 == words.end()
+             ? Progression{progression[0], progression[0]}
+             : Progression{progression[0], progression[1], progression[2]};
 }
 
-std::vector<NumberRun> NumberHistory::ListRuns() const {
-  std::vector<NumberRun> runs(GetRunCount());
-  for (size_t index = 0; index < runs.size(); ++index) runs[index] = GetRun(index);
-  return runs;
+std::vector<Progression> NumberHistory::ListProgressions() const {
+  std::vector<Progression> progressions(GetProgressionCount());
+  for (size_t index = 0; index < progressions.size(); ++index)
+    progressions[index] = GetProgression(index);
+  return progressions;
 }
 
-size_t NumberHistory::GetRunCount() const { return DivideRoundingUp(words.size(), kWordsPerRun); }
+size_t NumberHistory::GetProgressionCount() const {
+  return DivideRoundingUp(words.size(), kWordsPerProgression);
+}
 
-uint64_t NumberHistory::GetLastNumber() const { return GetRun(GetRunCount() - 1).last; }
+uint64_t NumberHistory::GetLastNumber() const {
+  return GetProgression(GetProgressionCount() - 1).last;
+}
 
 bool NumberHistory::Contains(uint64_t number) const {
-  for (size_t index = 0; index < GetRunCount(); ++index) {
-    if (GetRun(index).Contains(number)) return true;
+  for (size_t index = 0; index < GetProgressionCount(); ++index) {
+    if (GetProgression(index).Contains(number)) return true;
   }
   return false;
 }
 
 bool NumberHistory::IsValid() const {
-  if (words.size() % kWordsPerRun > 1 || GetRunCount() > kMaxRunCount) return false;
-  for (size_t index = 0; index < GetRunCount(); ++index) {
-    if (GetRun(index).stride == 0) return false;
+  if (words.size() % kWordsPerProgression > 1 || GetProgressionCount() > kMaxProgressionCount)
+    return false;
+  for (size_t index = 0; index < GetProgressionCount(); ++index) {
+    if (GetProgression(index).stride == 0) return false;
   }
   return true;
 }
 
-void NumberHistory::AssignRuns(std::span<const NumberRun> runs) {
+void NumberHistory::AssignProgressions(std::span<const Progression> progressions) {
   words.clear();
-  for (const NumberRun& run : runs.last(std::min(runs.size(), kMaxRunCount))) {
-    for (const uint64_t word : {run.first, run.last, run.stride}) words.push_back(word);
+  for (const Progression& progression :
+       progressions.last(std::min(progressions.size(), kMaxProgressionCount))) {
+    for (const uint64_t word : {progression.first, progression.last, progression.stride})
+      words.push_back(word);
   }
 }
 
 void NumberHistory::EraseRange(uint64_t first, uint64_t last) {
-  AssignRuns(SubtractRange(ListRuns(), first, last));
+  AssignProgressions(SubtractRange(ListProgressions(), first, last));
 }
 
 void NumberHistory::Append(uint64_t number) {
   if (!words.empty()) {
-    NumberRun run = GetRun(GetRunCount() - 1);
-    if (number == run.last) return;
-    if (words.size() % kWordsPerRun == 1) {
-      if (number > run.last) run.stride = number - run.last;
-      words.push_back(run.last);
-      words.push_back(run.stride);
+    Progression progression = GetProgression(GetProgressionCount() - 1);
+    if (number == progression.last) return;
+    if (words.size() % kWordsPerProgression == 1) {
+      if (number > progression.last) progression.stride = number - progression.last;
+      words.push_back(progression.last);
+      words.push_back(progression.stride);
     }
-    if (number > run.last && number - run.last == run.stride) {
+    if (number > progression.last && number - progression.last == progression.stride) {
       words.GetMutableElements()[words.size() - 2] = number;
       return;
     }
   }
-  if (IsFull()) ExtractFirstRun();
+  if (IsFull()) ExtractFirstProgression();
   words.push_back(number);
 }
 
 void NumberHistory::InsertNumber(uint64_t number) {
   if (words.empty() || number >= GetLastNumber()) return Append(number);
-  std::vector<NumberRun> runs = SubtractRange(ListRuns(), number, UINT64_MAX);
-  if (!runs.empty() &&
-      (runs.back().first == runs.back().last || number - runs.back().last == runs.back().stride)) {
-    runs.back() = {runs.back().first, number, number - runs.back().last};
+  std::vector<Progression> progressions = SubtractRange(ListProgressions(), number, UINT64_MAX);
+  if (!progressions.empty() && (progressions.back().first == progressions.back().last ||
+                                number - progressions.back().last == progressions.back().stride)) {
+    progressions.back() = {progressions.back().first, number, number - progressions.back().last};
   } else {
-    runs.push_back({number, number});
+    progressions.push_back({number, number});
   }
-  std::ranges::copy(SubtractRange(ListRuns(), 0, number), std::back_inserter(runs));
-  AssignRuns(runs);
+  std::ranges::copy(SubtractRange(ListProgressions(), 0, number), std::back_inserter(progressions));
+  AssignProgressions(progressions);
 }
 
-NumberRun NumberHistory::ExtractFirstRun() {
-  const NumberRun run = GetRun(0);
-  for (size_t count = 0; count < kWordsPerRun; ++count)
+Progression NumberHistory::ExtractFirstProgression() {
+  const Progression progression = GetProgression(0);
+  for (size_t count = 0; count < kWordsPerProgression; ++count)
     words.GetMutableElements().erase(words.begin());
-  return run;
+  return progression;
 }
 
 }  // namespace rostrum

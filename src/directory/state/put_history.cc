@@ -29,14 +29,16 @@ const PutHistory::Row* PutHistory::FindPut(std::string_view name, PutId put) con
 
 uint64_t PutHistory::GetMinTimestamp(std::string_view name, std::optional<NameId> name_id,
                                      ClientId client) const {
-  uint64_t horizon = header_.shared_horizon;
-  if (name_id) horizon = std::max(horizon, catalog_.GetName(*name_id).put_horizon);
-  // An evicted put is within both horizons. That of its name follows the fastest client's clock.
-  horizon = std::min(horizon, client_horizons_.GetHorizon(client));
+  uint64_t min_timestamp = header_.shared_min_timestamp;
+  if (name_id)
+    min_timestamp = std::max(min_timestamp, catalog_.GetName(*name_id).min_put_timestamp);
+  // An evicted put is within both min timestamps. That of its name follows the fastest client's
+  // clock.
+  min_timestamp = std::min(min_timestamp, client_min_timestamps_.GetMinTimestamp(client));
   if (const std::optional<RowId> id = newest_rows_.FindId(MakeKey(name, client))) {
-    horizon = std::max(horizon, rows_.GetRow(*id).timestamp);
+    min_timestamp = std::max(min_timestamp, rows_.GetRow(*id).timestamp);
   }
-  return horizon + 1;
+  return min_timestamp + 1;
 }
 
 void PutHistory::AddPut(PutId put, const VersionRow& version) {
@@ -84,13 +86,14 @@ void PutHistory::AppendRow(Row row, ClientId client, Duration now) {
   newest_rows_.ReplaceId(id);
 }
 
-void PutHistory::ShareHorizons() {
-  header_.shared_horizon = header_.max_horizon;
+void PutHistory::ShareMinTimestamps() {
+  header_.shared_min_timestamp = header_.highest_min_timestamp;
   header_.put_count_at_deletion = header_.evicted_count + rows_.size();
 }
 
-void PutHistory::ShareHorizon(NameId name) {
-  header_.shared_horizon = std::max(header_.shared_horizon, catalog_.GetName(name).put_horizon);
+void PutHistory::ShareMinTimestamp(NameId name) {
+  header_.shared_min_timestamp =
+      std::max(header_.shared_min_timestamp, catalog_.GetName(name).min_put_timestamp);
 }
 
 std::optional<Duration> PutHistory::GetNextEvictionTime() const {
@@ -111,19 +114,20 @@ void PutHistory::EvictPuts(Duration now, size_t max_count) {
     const bool has_valid_name = header_.evicted_count >= header_.put_count_at_deletion &&
                                 catalog_.names().Contains(row.name) &&
                                 catalog_.GetName(row.name).reclaim_count == row.reclaim_count;
-    uint64_t& horizon =
-        has_valid_name ? catalog_.GetMutableName(row.name).put_horizon : header_.shared_horizon;
-    horizon = std::max(horizon, row.timestamp);
-    header_.max_horizon = std::max(header_.max_horizon, horizon);
-    client_horizons_.RaiseHorizon(row.client, row.timestamp);
+    uint64_t& min_timestamp = has_valid_name ? catalog_.GetMutableName(row.name).min_put_timestamp
+                                             : header_.shared_min_timestamp;
+    min_timestamp = std::max(min_timestamp, row.timestamp);
+    header_.highest_min_timestamp = std::max(header_.highest_min_timestamp, min_timestamp);
+    client_min_timestamps_.RaiseMinTimestamp(row.client, row.timestamp);
     ++header_.evicted_count;
   }
 }
 
 void PutHistory::RestoreHeader(const Header& header,
-                               std::optional<ClientHorizons::Table> client_horizons) {
-  client_horizons_ = ClientHorizons(
-      std::move(client_horizons).value_or(ClientHorizons::Table{.floor = header.max_horizon}));
+                               std::optional<ClientMinTimestamps::Table> client_min_timestamps) {
+  client_min_timestamps_ = ClientMinTimestamps(
+      std::move(client_min_timestamps)
+          .value_or(ClientMinTimestamps::Table{.floor = header.highest_min_timestamp}));
   header_ = header;
   rows_ = Queue(static_cast<RowId>(header.evicted_count));
 }

@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "directory/state/catalog.h"
-#include "directory/state/client_horizons.h"
+#include "directory/state/client_min_timestamps.h"
 #include "directory/state/shard_commands.h"
 #include "directory/state/snapshot_queue.h"
 
@@ -39,25 +39,25 @@ class PutHistory {
     // The distance, in row ids, to the previous put with the same key. 0 without one.
     uint32_t predecessor_distance = 0;
     ErrorCode refusal = ErrorCode::kOk;  // kOk if the put has committed as `version`.
-    ClientId client = ClientHorizons::kUnknownClient;
+    ClientId client = ClientMinTimestamps::kUnknownClient;
     uint32_t reclaim_count = 0;  // Of the row `name`.
   };
   using Queue = SnapshotQueue<RowId, Row>;
 
   struct Header {
     uint64_t evicted_count = 0;
-    // The horizon of deleted and reclaimed names, and of the puts before the last deletion, whose
-    // NameId may be stale. It applies to every name.
-    uint64_t shared_horizon = 0;
+    // The min timestamp of deleted and reclaimed names, and of the puts before the last deletion,
+    // whose NameId may be stale. It applies to every name.
+    uint64_t shared_min_timestamp = 0;
     uint64_t put_count_at_deletion = 0;
-    uint64_t max_horizon = 0;     // Of all names.
-    uint64_t newest_time_ms = 0;  // The log time of the newest row.
+    uint64_t highest_min_timestamp = 0;  // Of all names.
+    uint64_t newest_time_ms = 0;         // The log time of the newest row.
   };
 
   PutHistory(Catalog& catalog, const ShardRules& rules) : catalog_(catalog), rules_(rules) {}
 
   const Header& header() const { return header_; }
-  const ClientHorizons& client_horizons() const { return client_horizons_; }
+  const ClientMinTimestamps& client_min_timestamps() const { return client_min_timestamps_; }
   const Queue& rows() const { return rows_; }
 
   // Returns null if the put is undecided, or has been evicted.
@@ -73,15 +73,16 @@ class PutHistory {
   void AddCancellation(PutId put, std::string_view name, std::optional<NameId> name_id,
                        Duration now);
   bool IsCancelled(std::string_view name, PutId put) const;
-  // Call when names are deleted, because their horizons are.
-  void ShareHorizons();
+  // Call when names are deleted, because their min timestamps are.
+  void ShareMinTimestamps();
   // Call before the name is reclaimed.
-  void ShareHorizon(NameId name);
+  void ShareMinTimestamp(NameId name);
 
   std::optional<Duration> GetNextEvictionTime() const;
   void EvictPuts(Duration now, size_t max_count);
 
-  void RestoreHeader(const Header& header, std::optional<ClientHorizons::Table> client_horizons);
+  void RestoreHeader(const Header& header,
+                     std::optional<ClientMinTimestamps::Table> client_min_timestamps);
   bool RestoreRow(RowId id, const Row& row);
 
  private:
@@ -96,7 +97,7 @@ class PutHistory {
   Catalog& catalog_;
   const ShardRules& rules_;
   Header header_;
-  ClientHorizons client_horizons_;
+  ClientMinTimestamps client_min_timestamps_;
   Queue rows_;  // In log order. The first id is the low bits of `header_.evicted_count`.
   HashIndex<RowId, RowKey> newest_rows_{RowKey{&rows_}};
 };

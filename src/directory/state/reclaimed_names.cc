@@ -30,7 +30,7 @@ struct Release2NameDetails {
 struct Release2NameRow {
   std::string text;
   Version latest_version = 0;
-  uint64_t put_horizon = 0;
+  uint64_t min_put_timestamp = 0;
   NumberHistory sequences;
   NumberHistory steps;
   SparseField<Release2NameDetails> details;
@@ -45,7 +45,7 @@ struct Release3EventSequences {
 };
 
 struct Release3SequenceSteps {
-  decltype(SequenceSteps::runs) runs;
+  decltype(SequenceSteps::progressions) progressions;
   std::optional<int64_t> max_untracked_step;
   uint64_t min_checkable_number = 0;
   std::optional<int64_t> pending_rollback_step;
@@ -88,7 +88,7 @@ struct FinalRelease3NameDetails {
   SparseField<NumberHistory> valid_steps;
   SparseField<OldSteps> old_steps;
   SparseField<OldSteps> old_valid_steps;
-  SparseField<SurvivingIntegers> surviving_integers;
+  SparseField<RetainedSequences> retained_sequences;
   bool is_unconfirmed = false;
 };
 
@@ -96,7 +96,7 @@ template <typename Details>
 struct Release3NameRow {
   std::string text;
   Version latest_version = 0;
-  uint64_t put_horizon = 0;
+  uint64_t min_put_timestamp = 0;
   NumberHistory sequences;
   NumberHistory steps;
   SparseField<Details> details;

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "directory/lineage/state/lineage_table.h"
-#include "directory/state/claim_ledger.h"
+#include "directory/state/claim_table.h"
 #include "directory/state/shard_effects.h"
 #include "directory/state/stream_counters.h"
 #include "directory/state/version_scan.h"
@@ -29,8 +29,8 @@ class ReplicaTracker {
     VersionId version{};
   };
 
-  ReplicaTracker(const ClusterMap& map, Catalog& catalog, ClaimLedger& claims,
-                 LineageTable& lineage, StreamCounters& counters, ShardEffects& effects)
+  ReplicaTracker(const ClusterMap& map, Catalog& catalog, ClaimTable& claims, LineageTable& lineage,
+                 StreamCounters& counters, ShardEffects& effects)
       : map_(map),
         catalog_(catalog),
         claims_(claims),
@@ -104,7 +104,7 @@ class ReplicaTracker {
 
   const ClusterMap& map_;
   Catalog& catalog_;
-  ClaimLedger& claims_;
+  ClaimTable& claims_;
   LineageTable& lineage_;
   StreamCounters& counters_;
   ShardEffects& effects_;

@@ -21,7 +21,7 @@ bool HasRetentionCondition(const StreamOptions& options) {
 
 bool Retention::AllowsRetirement(VersionId id, Duration now) const {
   const StreamOptions* options = FindOptions(catalog_.GetVersion(id).name);
-  return options != nullptr && AllowsRetirement(id, *options, now) && !IsSpared(id);
+  return options != nullptr && AllowsRetirement(id, *options, now) && !IsExempt(id);
 }
 
 bool Retention::AllowsRetirement(VersionId id, const StreamOptions& options, Duration now) const {
@@ -37,7 +37,7 @@ bool Retention::AllowsRetirement(VersionId id, const StreamOptions& options, Dur
 }
 
 void Retention::RetireVersion(VersionId id) {
-  if (rules_ >= ShardRules::kRelease3Revision2) ApplyRollbacksThatSpared(id);
+  if (rules_ >= ShardRules::kRelease3Revision2) ApplyDeferredRollbacks(id);
   if (rules_ >= ShardRules::kRelease3) TrackRetirement(catalog_, id);
   const ObjectId object = catalog_.GetVersion(id).object;
   if (lineage_.GetPinnedReplicaCount(object) == 0) {
@@ -110,7 +110,7 @@ void Retention::RecordRollback(VersionId id) {
 
 // A rollback otherwise reaches the name's history at its next put, when only the live versions show
 // what committed after the call.
-void Retention::ApplyRollbacksThatSpared(VersionId id) {
+void Retention::ApplyDeferredRollbacks(VersionId id) {
   const VersionRow& row = catalog_.GetVersion(id);
   if (row.sequence.size() == 0 || row.step_state == StepState::kAbsent) return;
   const NameId name = row.name;
@@ -131,14 +131,14 @@ void Retention::ApplyRollbacksThatSpared(VersionId id) {
       precedes_run ? record.run.revision - 1 : record.revision;
 }
 
-void Retention::SpareVersions(const std::string& stream, Duration now) {
-  if (catalog_.CountVersions(stream) > 0) spared_times_[stream] = now;
+void Retention::ExemptVersions(const std::string& stream, Duration now) {
+  if (catalog_.CountVersions(stream) > 0) exemption_times_[stream] = now;
 }
 
-bool Retention::IsSpared(VersionId id) const {
-  if (spared_times_.empty()) return false;
-  const auto entry = spared_times_.find(GetStreamName(catalog_.GetNameOf(id).name()));
-  return entry != spared_times_.end() && catalog_.GetVersion(id).commit_time <= entry->second;
+bool Retention::IsExempt(VersionId id) const {
+  if (exemption_times_.empty()) return false;
+  const auto entry = exemption_times_.find(GetStreamName(catalog_.GetNameOf(id).name()));
+  return entry != exemption_times_.end() && catalog_.GetVersion(id).commit_time <= entry->second;
 }
 
 // Compaction moves the heap aside, and each later call takes a few of its valid entries back.

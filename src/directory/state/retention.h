@@ -25,7 +25,7 @@ class Retention {
   static constexpr size_t kMaxRetirementCount = 2048;
   static constexpr size_t kMaxVisitCount = 4 * kMaxRetirementCount;
 
-  using SparedTimeMap = std::map<std::string, Duration, std::less<>>;  // By stream.
+  using ExemptionTimeMap = std::map<std::string, Duration, std::less<>>;  // By stream.
 
   Retention(const ShardRules& rules, const ClusterMap& map, Catalog& catalog, LineageTable& lineage,
             ReplicaTracker& replicas, RunTable& runs)
@@ -37,24 +37,24 @@ class Retention {
         runs_(runs) {}
 
   // True if the version's stream declares a condition, every declared condition is met, and the
-  // version is not spared.
+  // version is not exempt.
   bool AllowsRetirement(VersionId id, Duration now) const;
   bool AllowsRetirement(VersionId id, const StreamOptions& options, Duration now) const;
   // Retires the version whatever the conditions are. A pinned version is only detached; call this
   // again after a pin is released.
   void RetireVersion(VersionId id);
-  // For the versions that a put or an acknowledgement releases, whether or not they are spared.
+  // For the versions that a put or an acknowledgement releases, whether or not they are exempt.
   void RetireAllowedVersions(NameId name, VersionRange range, Duration now);
   RetireAfterStepRequest::Reply RetireAfterStep(const RetireAfterStepRequest& request);
 
   // Keeps the stream's present versions until a further put or acknowledgement releases them.
-  void SpareVersions(const std::string& stream, Duration now);
-  bool IsSpared(VersionId id) const;
-  // Returns false if the stream had no spared versions.
-  bool StopSparingVersions(const std::string& stream) { return spared_times_.erase(stream) > 0; }
-  // The versions of each stream that committed up to its time are spared.
-  const SparedTimeMap& spared_times() const { return spared_times_; }
-  void RestoreSparedTimes(SparedTimeMap times) { spared_times_ = std::move(times); }
+  void ExemptVersions(const std::string& stream, Duration now);
+  bool IsExempt(VersionId id) const;
+  // Returns false if the stream had no exempt versions.
+  bool EndExemption(const std::string& stream) { return exemption_times_.erase(stream) > 0; }
+  // The versions of each stream that committed up to its time are exempt.
+  const ExemptionTimeMap& exemption_times() const { return exemption_times_; }
+  void RestoreExemptionTimes(ExemptionTimeMap times) { exemption_times_ = std::move(times); }
 
   // Has RunAgeChecks check the version once it reaches its stream's min_age, unless it had by
   // `age_check_time()`.
@@ -75,7 +75,7 @@ class Retention {
   std::optional<Duration> GetMinAgeTime(VersionId id) const;
   bool IsValid(const AgeCheck& check) const;
   void RecordRollback(VersionId id);
-  void ApplyRollbacksThatSpared(VersionId id);
+  void ApplyDeferredRollbacks(VersionId id);
 
   const ShardRules& rules_;
   const ClusterMap& map_;
@@ -87,7 +87,7 @@ class Retention {
   AgeCheckHeap age_checks_;
   AgeCheckHeap uncompacted_checks_;
   Duration age_check_time_{};
-  SparedTimeMap spared_times_;
+  ExemptionTimeMap exemption_times_;
 };
 
 }  // namespace rostrum

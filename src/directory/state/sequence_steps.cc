@@ -8,114 +8,131 @@
 namespace rostrum {
 namespace {
 
-// Returns false if `run` cannot continue with `number` and `step`.
-bool ExtendRun(SequenceSteps::Run& run, uint64_t number, int64_t step) {
-  if (number <= run.GetNumber(run.count - 1) || step < run.GetStep(run.count - 1)) return false;
-  if (run.count == 1) {
-    run.number_stride = number - run.first_number;
-    run.step_stride = static_cast<uint64_t>(step) - run.first_step;
+// Returns false if `progression` cannot continue with `number` and `step`.
+bool ExtendProgression(SequenceSteps::Progression& progression, uint64_t number, int64_t step) {
+  if (number <= progression.GetNumber(progression.count - 1) ||
+      step < progression.GetStep(progression.count - 1))
+    return false;
+  if (progression.count == 1) {
+    progression.number_stride = number - progression.first_number;
+    progression.step_stride = static_cast<uint64_t>(step) - progression.first_step;
   }
-  if (number != run.GetNumber(run.count) || step != run.GetStep(run.count)) return false;
-  ++run.count;
+  if (number != progression.GetNumber(progression.count) ||
+      step != progression.GetStep(progression.count))
+    return false;
+  ++progression.count;
   return true;
 }
 
-// Decodes `old_runs`, and passes each one and its end offset to `visit` until that returns false.
-void VisitOldRuns(const Bytes& old_runs, const auto& visit) {
-  Decoder decoder(old_runs);
-  for (size_t offset = 0; offset < old_runs.size();) {
-    const auto run = decoder.ReadValue<SequenceSteps::Run>();
-    offset += Encode(run).size();
-    if (!visit(run, std::min(offset, old_runs.size()))) return;
+// Decodes `old_progressions`, and passes each one and its end offset to `visit` until that returns
+// false.
+void VisitOldProgressions(const Bytes& old_progressions, const auto& visit) {
+  Decoder decoder(old_progressions);
+  for (size_t offset = 0; offset < old_progressions.size();) {
+    const auto progression = decoder.ReadValue<SequenceSteps::Progression>();
+    offset += Encode(progression).size();
+    if (!visit(progression, std::min(offset, old_progressions.size()))) return;
   }
 }
 
-void KeepOldRun(SequenceSteps& steps, const SequenceSteps::Run& run) {
-  if (steps.old_runs.empty()) steps.max_forgotten_step = steps.max_untracked_step;
-  Encoder(steps.old_runs).Write(run);
+void KeepOldProgression(SequenceSteps& steps, const SequenceSteps::Progression& progression) {
+  if (steps.old_progressions.empty()) steps.max_forgotten_step = steps.max_untracked_step;
+  Encoder(steps.old_progressions).Write(progression);
   size_t erased_bytes = 0;
-  VisitOldRuns(steps.old_runs, [&](const SequenceSteps::Run& oldest, size_t end_offset) {
-    if (steps.old_runs.size() - erased_bytes <= SequenceSteps::kMaxOldRunBytes) return false;
-    steps.max_forgotten_step =
-        std::max(steps.max_forgotten_step, std::optional(oldest.GetLastStep()));
-    erased_bytes = end_offset;
-    return true;
-  });
-  steps.old_runs.erase(steps.old_runs.begin(),
-                       steps.old_runs.begin() + static_cast<ptrdiff_t>(erased_bytes));
+  VisitOldProgressions(
+      steps.old_progressions, [&](const SequenceSteps::Progression& oldest, size_t end_offset) {
+        if (steps.old_progressions.size() - erased_bytes <= SequenceSteps::kMaxOldProgressionBytes)
+          return false;
+        steps.max_forgotten_step =
+            std::max(steps.max_forgotten_step, std::optional(oldest.GetLastStep()));
+        erased_bytes = end_offset;
+        return true;
+      });
+  steps.old_progressions.erase(
+      steps.old_progressions.begin(),
+      steps.old_progressions.begin() + static_cast<ptrdiff_t>(erased_bytes));
 }
 
 }  // namespace
 
 void SequenceSteps::Append(const Sequence& sequence, int64_t step,
                            std::optional<uint64_t> previous_number) {
-  const auto last =
-      std::ranges::find(runs.rbegin(), runs.rend(), sequence.source.id, &Run::source_id);
-  if (last != runs.rend() &&
+  const auto last = std::ranges::find(progressions.rbegin(), progressions.rend(),
+                                      sequence.source.id, &Progression::source_id);
+  if (last != progressions.rend() &&
       (sequence.source.id != 0 || last->GetNumber(last->count - 1) == previous_number) &&
-      ExtendRun(*last, sequence.number, step)) {
+      ExtendProgression(*last, sequence.number, step)) {
     return;
   }
-  runs.push_back({sequence.source.id, sequence.number, step});
+  progressions.push_back({sequence.source.id, sequence.number, step});
 }
 
 bool SequenceSteps::HasInteger(uint64_t number) const {
-  return std::ranges::any_of(runs, [&](const Run& run) {
-    return run.source_id == 0 && run.first_number <= number &&
-           number <= run.GetNumber(run.count - 1) &&
-           (number - run.first_number) % std::max<uint64_t>(run.number_stride, 1) == 0;
+  return std::ranges::any_of(progressions, [&](const Progression& progression) {
+    return progression.source_id == 0 && progression.first_number <= number &&
+           number <= progression.GetNumber(progression.count - 1) &&
+           (number - progression.first_number) % std::max<uint64_t>(progression.number_stride, 1) ==
+               0;
   });
 }
 
-void SequenceSteps::EvictRuns(size_t source_count, bool keeps_old_runs) {
-  // A put adds at most one run, so two evictions also follow a limit that has fallen.
-  for (int count = 0; count < 2 && runs.size() > kMaxRunCount + kRunCountPerSource * source_count;
+void SequenceSteps::EvictProgressions(size_t source_count, bool keeps_old_progressions) {
+  // A put adds at most one progression, so two evictions also follow a limit that has fallen.
+  for (int count = 0;
+       count < 2 &&
+       progressions.size() > kMaxProgressionCount + kProgressionCountPerSource * source_count;
        ++count) {
-    const auto run = std::ranges::min_element(runs, {}, &Run::GetLastStep);
-    if (keeps_old_runs && run->source_id == 0) KeepOldRun(*this, *run);
+    const auto progression = std::ranges::min_element(progressions, {}, &Progression::GetLastStep);
+    if (keeps_old_progressions && progression->source_id == 0)
+      KeepOldProgression(*this, *progression);
     std::optional<int64_t>& max_step =
-        run->source_id == 0 ? max_untracked_step : max_untracked_event_step;
-    max_step = std::max(max_step, std::optional(run->GetLastStep()));
-    runs.erase(run);
+        progression->source_id == 0 ? max_untracked_step : max_untracked_event_step;
+    max_step = std::max(max_step, std::optional(progression->GetLastStep()));
+    progressions.erase(progression);
   }
 }
 
-std::optional<uint64_t> SequenceSteps::RollBackOldRuns(int64_t step) {
-  if (old_runs.empty() || max_untracked_step <= step) return std::nullopt;
+std::optional<uint64_t> SequenceSteps::RollBackOldProgressions(int64_t step) {
+  if (old_progressions.empty() || max_untracked_step <= step) return std::nullopt;
   SequenceSteps old_steps;
-  VisitOldRuns(std::exchange(old_runs, {}), [&](const Run& run, size_t /*end_offset*/) {
-    old_steps.runs.push_back(run);
-    return true;
-  });
-  const std::vector<Run> undone_runs = old_steps.ExtractAfterStep(step);
+  VisitOldProgressions(std::exchange(old_progressions, {}),
+                       [&](const Progression& progression, size_t /*end_offset*/) {
+                         old_steps.progressions.push_back(progression);
+                         return true;
+                       });
+  const std::vector<Progression> undone_progressions = old_steps.ExtractAfterStep(step);
   std::optional<uint64_t> last_survivor;
-  for (const Run& run : old_steps.runs) {
-    Encoder(old_runs).Write(run);
-    last_survivor = std::max(last_survivor, std::optional(run.GetNumber(run.count - 1)));
+  for (const Progression& progression : old_steps.progressions) {
+    Encoder(old_progressions).Write(progression);
+    last_survivor =
+        std::max(last_survivor, std::optional(progression.GetNumber(progression.count - 1)));
   }
-  if (max_forgotten_step > step || undone_runs.empty()) {
+  if (max_forgotten_step > step || undone_progressions.empty()) {
     max_forgotten_step = std::min(max_forgotten_step, std::optional(step));
     return std::nullopt;
   }
-  const uint64_t first_undone = std::ranges::min(undone_runs, {}, &Run::first_number).first_number;
+  const uint64_t first_undone =
+      std::ranges::min(undone_progressions, {}, &Progression::first_number).first_number;
   if (last_survivor >= first_undone) return std::nullopt;
   return last_survivor ? *last_survivor + 1 : first_undone;
 }
 
-std::vector<SequenceSteps::Run> SequenceSteps::ExtractAfterStep(int64_t step) {
-  std::vector<Run> extracted_runs;
-  for (Run& run : runs) {
-    if (run.GetStep(run.count - 1) <= step) continue;
+std::vector<SequenceSteps::Progression> SequenceSteps::ExtractAfterStep(int64_t step) {
+  std::vector<Progression> extracted_progressions;
+  for (Progression& progression : progressions) {
+    if (progression.GetStep(progression.count - 1) <= step) continue;
     const uint64_t kept_count =
-        run.first_step > step
+        progression.first_step > step
             ? 0
-            : (static_cast<uint64_t>(step) - run.first_step) / run.step_stride + 1;
-    extracted_runs.push_back({run.source_id, run.GetNumber(kept_count), run.GetStep(kept_count),
-                              run.count - kept_count, run.number_stride, run.step_stride});
-    run.count = kept_count;
+            : (static_cast<uint64_t>(step) - progression.first_step) / progression.step_stride + 1;
+    extracted_progressions.push_back(
+        {progression.source_id, progression.GetNumber(kept_count), progression.GetStep(kept_count),
+         progression.count - kept_count, progression.number_stride, progression.step_stride});
+    progression.count = kept_count;
   }
-  std::erase_if(runs, [](const Run& run) { return run.count == 0; });
-  return extracted_runs;
+  std::erase_if(progressions,
+                [](const Progression& progression) { return progression.count == 0; });
+  return extracted_progressions;
 }
 
 }  // namespace rostrum

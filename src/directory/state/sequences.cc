@@ -23,7 +23,7 @@ Status MakeTooOldError(const NameRow& name, uint64_t sequence) {
 // The name has no record that `sequence` has committed.
 Status CheckAbsentInteger(const NameRow& name, uint64_t sequence, std::optional<int64_t> step) {
   const SequenceSteps& steps = name.details->sequence_steps.GetValue();
-  if (name.sequences.GetRunCount() == 0) {
+  if (name.sequences.GetProgressionCount() == 0) {
     // A rollback can erase every sequence that the name remembers.
     if (sequence < steps.min_checkable_number) return MakeTooOldError(name, sequence);
   } else if (const uint64_t highest_sequence = name.sequences.GetLastNumber();
@@ -34,7 +34,7 @@ Status CheckAbsentInteger(const NameRow& name, uint64_t sequence, std::optional<
                      "either never committed or is too old to check",
                      sequence, name.name(), highest_sequence);
   }
-  const SurvivingIntegers& survivors = name.details->surviving_integers.GetValue();
+  const RetainedSequences& survivors = name.details->retained_sequences.GetValue();
   const bool may_have_survived = sequence <= survivors.max_forgotten_stepless_number ||
                                  (survivors.erased && sequence <= survivors.erased->max_number &&
                                   step <= survivors.erased->step);
@@ -44,7 +44,7 @@ Status CheckAbsentInteger(const NameRow& name, uint64_t sequence, std::optional<
 }  // namespace
 
 bool IsKnownSurvivor(const NameRow& name, uint64_t number) {
-  return name.details->surviving_integers->stepless_numbers.Contains(number) ||
+  return name.details->retained_sequences->stepless_numbers.Contains(number) ||
          name.details->sequence_steps->HasInteger(number);
 }
 
@@ -54,9 +54,9 @@ Status CheckSequence(const NameRow& name, const CommitRequest& request, ShardRul
     return CheckEventSequence(name, {request.sequence_source, sequence});
   }
   const std::optional<int64_t> step = request.metadata.step;
-  const SurvivingIntegers& survivors = name.details->surviving_integers.GetValue();
+  const RetainedSequences& survivors = name.details->retained_sequences.GetValue();
   // The usual sequence exceeds all others, and needs no search.
-  const bool is_remembered = name.sequences.GetRunCount() > 0 &&
+  const bool is_remembered = name.sequences.GetProgressionCount() > 0 &&
                              sequence <= name.sequences.GetLastNumber() &&
                              name.sequences.Contains(sequence);
   if (!is_remembered && !survivors.stepless_numbers.Contains(sequence))

@@ -149,7 +149,7 @@ struct ChecksumCommand {
 };
 
 // The first entry of a generation. The uncommitted entries of the surviving log follow it.
-struct RefoundShardCommand {
+struct RebootstrapShardCommand {
   using Reply = EmptyReply;
 
   RecoveryGeneration generation{};
@@ -168,9 +168,9 @@ using ShardCommand = std::variant<
     PinInputRequest, ResolvePinsRequest, ReleasePinsCommand, ConvertOutputsCommand,
     FailRegenerationCommand, RecordTrustCommand, RestoreNameRequest, RecordAssignmentCommand,
     DecideRunRecordCommand, ApplyRunRecordCommand, CheckRetentionCommand, ChecksumCommand,
-    RefoundShardCommand, OpenShardCommand, RestoreRunsRequest, RetireLostCommand, AckBatchRequest,
-    RetireMatchingRequest, ParkVersionRequest, RetryParkedRequest, ReportReaderRequest,
-    RestoreNameBatchRequest>;
+    RebootstrapShardCommand, OpenShardCommand, RestoreRunsRequest, RetireLostCommand,
+    AckBatchRequest, RetireMatchingRequest, ParkVersionRequest, RetryParkedRequest,
+    ReportReaderRequest, RestoreNameBatchRequest>;
 
 // An entry applies by the rules of the build that proposed it, so that a replica which replays it
 // after an upgrade reaches the same state as one whose snapshot includes it.

@@ -20,19 +20,19 @@ struct SnapshotHeader {
   uint64_t memory_budget_bytes = 0;
   std::optional<Duration> phase_change_time;
   PutHistory::Header puts;
-  ClaimLedger::FenceMap fences;
+  ClaimTable::FenceMap fences;
   StreamSweeper::CursorMap sweep_cursors;
   LineageTable::RecipeMap recipes;
   std::vector<StreamDeletion> deletions;
   Duration age_check_time{};
   RunTable::StreamMap runs;
   Catalog::Origins origins;
-  std::optional<ClientHorizons::Table> client_horizons;
+  std::optional<ClientMinTimestamps::Table> client_min_timestamps;
   ReclaimedNames::Header reclaimed_names;
   RecoveryTable::Header recovery;
   RunTable::RunIdMap last_deleted_runs;
   Duration recovery_time{};
-  Retention::SparedTimeMap spared_times;
+  Retention::ExemptionTimeMap exemption_times;
   ParkedVersions::Table parked_versions;
   CollectiveGroups::Table collective_groups;
 };
@@ -70,12 +70,12 @@ ShardSnapshotSource::ShardSnapshotSource(const ShardState& state, uint64_t* chec
                                              state.retention_.age_check_time(),
                                              state.runs_.streams(),
                                              state.catalog_.origins(),
-                                             state.puts_.client_horizons().table(),
+                                             state.puts_.client_min_timestamps().table(),
                                              state.catalog_.reclaimed_names().header(),
                                              state.recovery_.header(),
                                              state.runs_.last_deleted_runs(),
                                              state.recovery_time_,
-                                             state.retention_.spared_times(),
+                                             state.retention_.exemption_times(),
                                              state.parked_.table(),
                                              state.collective_groups_.table()}))),
       outputs_(state.lineage_.outputs()),
@@ -156,8 +156,8 @@ Status ShardRestorer::RestorePart(ByteView part, ShardState& state) {
       return DecodeRows<PutHistory::RowId, PutHistory::Row>(
           decoder, std::bind_front(&PutHistory::RestoreRow, &state.puts_));
     case SnapshotPartKind::kDrops:
-      return DecodeRows<ClaimLedger::DropId, DroppedReplica>(
-          decoder, std::bind_front(&ClaimLedger::RestoreDrop, &state.claims_));
+      return DecodeRows<ClaimTable::DropId, DroppedReplica>(
+          decoder, std::bind_front(&ClaimTable::RestoreDrop, &state.claims_));
     case SnapshotPartKind::kReclaimedNames:
       return DecodeRows<DeltaCodedMap::BlockId, DeltaCodedMap::Block>(
           decoder,
@@ -185,7 +185,7 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
   state.map_ = std::move(header.map);
   state.memory_budget_bytes_ = header.memory_budget_bytes;
   state.phase_change_time_ = header.phase_change_time;
-  state.puts_.RestoreHeader(header.puts, std::move(header.client_horizons));
+  state.puts_.RestoreHeader(header.puts, std::move(header.client_min_timestamps));
   state.recovery_time_ = header.recovery_time;
   state.recovery_.SetHeader(header.recovery);
   state.claims_.RestoreFences(std::move(header.fences));
@@ -193,7 +193,7 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
   state.lineage_.recipes() = std::move(header.recipes);
   state.catalog_.RestoreDeletions(header.deletions);
   state.retention_.RestoreAgeCheckTime(header.age_check_time);
-  state.retention_.RestoreSparedTimes(std::move(header.spared_times));
+  state.retention_.RestoreExemptionTimes(std::move(header.exemption_times));
   state.runs_.RestoreStreams(std::move(header.runs), std::move(header.last_deleted_runs));
   state.parked_.RestoreTable(std::move(header.parked_versions));
   state.collective_groups_.RestoreTable(std::move(header.collective_groups));

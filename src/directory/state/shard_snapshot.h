@@ -44,7 +44,7 @@ class ShardSnapshotSource : public raft::SnapshotSource {
   NameTable::Cursor names_;
   VersionTable::Cursor versions_;
   PutHistory::Queue::Cursor puts_;
-  ClaimLedger::DropTable::Cursor drops_;
+  ClaimTable::DropTable::Cursor drops_;
   DeltaCodedMap::BlockTable::Cursor reclaimed_names_;
   std::optional<Bytes> end_part_;
   uint64_t* checksum_;

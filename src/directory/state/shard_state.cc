@@ -405,8 +405,8 @@ Result<EmptyReply> ShardState::Apply(const AckRequest& request) {
   ROSTRUM_RETURN_IF_ERROR(RecordAcknowledgement(catalog_, counters_, map_, *name, request, rules_));
   effects_.acknowledgements.push_back(
       {request.name, request.group, {request.first_version, request.last_version}});
-  // An acknowledgement releases a spared version only through until_consumed.
-  if (!retention_.spared_times().contains(GetStreamName(request.name)) ||
+  // An acknowledgement releases an exempt version only through until_consumed.
+  if (!retention_.exemption_times().contains(GetStreamName(request.name)) ||
       !map_.GetStream(request.name).options.until_consumed.empty()) {
     retention_.RetireAllowedVersions(*name, {request.first_version, request.last_version}, time_);
   }
@@ -551,7 +551,7 @@ Result<uint64_t> ShardState::Apply(const RetireLostCommand& command) {
   return retired_count;
 }
 
-Result<EmptyReply> ShardState::Apply(const RefoundShardCommand& command) {
+Result<EmptyReply> ShardState::Apply(const RebootstrapShardCommand& command) {
   // The uncommitted entries may include those of an interrupted recovery.
   if (command.generation > recovery_.header().generation) {
     recovery_.SetHeader({command.generation, /*is_open=*/false});
@@ -572,7 +572,7 @@ Result<EmptyReply> ShardState::Apply(const TickCommand& command) {
   }
   for (const std::string& name : command.idle_names) {
     if (const std::optional<NameId> id = catalog_.FindName(name)) {
-      puts_.ShareHorizon(*id);
+      puts_.ShareMinTimestamp(*id);
       catalog_.ReclaimName(*id);
     }
   }
@@ -589,16 +589,16 @@ Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
   for (const auto& [stream, entry] : command.streams) {
     // Its sweep gives the stream counters of its own.
     const bool is_new = rules_ >= ShardRules::kRelease2 && !map_.streams.contains(stream);
-    const bool spares_versions = entry && entry->spares_earlier_versions;
-    const bool releases_versions = !spares_versions && retention_.StopSparingVersions(stream);
+    const bool exempts_versions = entry && entry->exempts_earlier_versions;
+    const bool releases_versions = !exempts_versions && retention_.EndExemption(stream);
     if (WasStreamDeleted(map_, command.epoch, stream, entry)) {
       runs_.DeleteStream(stream);
       collective_groups_.DeleteStream(stream);
-      if (catalog_.DeleteNames(stream, command.epoch)) puts_.ShareHorizons();
+      if (catalog_.DeleteNames(stream, command.epoch)) puts_.ShareMinTimestamps();
     } else if (is_new || releases_versions ||
                entry.value_or(StreamEntry()).options != map_.GetStream(stream).options) {
-      if (spares_versions && !map_.GetStream(stream).spares_earlier_versions)
-        retention_.SpareVersions(stream, time_);
+      if (exempts_versions && !map_.GetStream(stream).exempts_earlier_versions)
+        retention_.ExemptVersions(stream, time_);
       sweeper_.StartSweep(stream);
     }
   }

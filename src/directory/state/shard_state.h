@@ -43,7 +43,7 @@ class ShardState {
   bool HasExistedSince(std::string_view name, Epoch epoch) const;
   uint64_t memory_budget_bytes() const { return memory_budget_bytes_; }
   const Catalog& catalog() const { return catalog_; }
-  const ClaimLedger& claims() const { return claims_; }
+  const ClaimTable& claims() const { return claims_; }
   const LineageTable& lineage() const { return lineage_; }
   const StreamCounters& counters() const { return counters_; }
   const ReplicaTracker& replicas() const { return replicas_; }
@@ -86,7 +86,7 @@ class ShardState {
   Result<EmptyReply> Apply(const ConfirmDropsCommand& command);
   Result<EmptyReply> Apply(const MarkLostCommand& command);
   Result<uint64_t> Apply(const RetireLostCommand& command);
-  Result<EmptyReply> Apply(const RefoundShardCommand& command);
+  Result<EmptyReply> Apply(const RebootstrapShardCommand& command);
   Result<EmptyReply> Apply(const OpenShardCommand& command);
   Result<EmptyReply> Apply(const TickCommand& command);
   Result<Duration> Apply(const ChecksumCommand& /*command*/) { return time_; }
@@ -128,7 +128,7 @@ class ShardState {
   Catalog catalog_;
   PutHistory puts_{catalog_, rules_};
   RecoveryTable recovery_{map_};
-  ClaimLedger claims_;
+  ClaimTable claims_;
   ParkedVersions parked_{catalog_};
   LineageTable lineage_;
   ShardEffects effects_;

@@ -8,10 +8,10 @@
 namespace rostrum {
 namespace {
 
-// Returns true if the steps of `run` increase, and exceed all those of `range`.
-bool ExtendRange(StepRange& range, const NumberRun& run) {
-  const auto first = static_cast<int64_t>(run.first);
-  const auto last = static_cast<int64_t>(run.last);
+// Returns true if the steps of `progression` increase, and exceed all those of `range`.
+bool ExtendRange(StepRange& range, const Progression& progression) {
+  const auto first = static_cast<int64_t>(progression.first);
+  const auto last = static_cast<int64_t>(progression.last);
   const bool is_ordered = range.highest < first && first <= last;
   range = {std::min({first, last, range.lowest.value_or(first)}),
            std::max({first, last, range.highest.value_or(first)})};
@@ -20,65 +20,66 @@ bool ExtendRange(StepRange& range, const NumberRun& run) {
 
 bool ExtendRange(StepRange& range, const NumberHistory& history) {
   bool is_ordered = true;
-  for (size_t index = 0; index < history.GetRunCount(); ++index)
-    is_ordered &= ExtendRange(range, history.GetRun(index));
+  for (size_t index = 0; index < history.GetProgressionCount(); ++index)
+    is_ordered &= ExtendRange(range, history.GetProgression(index));
   return is_ordered;
 }
 
-void PackRun(OldSteps& old, const NumberRun& run) {
-  Encoder encoder(old.packed_runs);
-  encoder.Write(static_cast<int64_t>(run.first - old.last_number));
-  encoder.Write((run.last - run.first) / run.stride);
-  encoder.Write(run.stride);
-  old.last_number = run.last;
-  ++old.run_count;
+void PackProgression(OldSteps& old, const Progression& progression) {
+  Encoder encoder(old.packed_progressions);
+  encoder.Write(static_cast<int64_t>(progression.first - old.last_number));
+  encoder.Write((progression.last - progression.first) / progression.stride);
+  encoder.Write(progression.stride);
+  old.last_number = progression.last;
+  ++old.progression_count;
 }
 
-void RepackRuns(OldSteps& old, std::span<const NumberRun> runs) {
-  old.packed_runs = Bytes();
-  old.run_count = 0;
+void RepackProgressions(OldSteps& old, std::span<const Progression> progressions) {
+  old.packed_progressions = Bytes();
+  old.progression_count = 0;
   old.last_number = 0;
-  for (const NumberRun& run : runs) PackRun(old, run);
+  for (const Progression& progression : progressions) PackProgression(old, progression);
 }
 
 // `old` can come from an archive.
-std::vector<NumberRun> UnpackRuns(const OldSteps& old) {
-  std::vector<NumberRun> runs(std::min<uint64_t>(old.run_count, OldSteps::kMaxByteCount));
-  Decoder decoder(old.packed_runs);
+std::vector<Progression> UnpackProgressions(const OldSteps& old) {
+  std::vector<Progression> progressions(
+      std::min<uint64_t>(old.progression_count, OldSteps::kMaxByteCount));
+  Decoder decoder(old.packed_progressions);
   uint64_t last_number = 0;
-  for (NumberRun& run : runs) {
-    run.first = last_number + decoder.ReadValue<int64_t>();
+  for (Progression& progression : progressions) {
+    progression.first = last_number + decoder.ReadValue<int64_t>();
     const auto stride_count = decoder.ReadValue<uint64_t>();
-    run.stride = std::max<uint64_t>(decoder.ReadValue<uint64_t>(), 1);
-    last_number = run.last = run.first + stride_count * run.stride;
+    progression.stride = std::max<uint64_t>(decoder.ReadValue<uint64_t>(), 1);
+    last_number = progression.last = progression.first + stride_count * progression.stride;
   }
-  return runs;
+  return progressions;
 }
 
-void MoveOldestRun(NumberHistory& recent, OldSteps& old) {
-  constexpr size_t kMaxBytesPerRun = 30;
-  if (old.packed_runs.size() + kMaxBytesPerRun > OldSteps::kMaxByteCount) {
-    const std::vector<NumberRun> runs = UnpackRuns(old);
-    const size_t forgotten_count = runs.size() / 8;
-    for (const NumberRun& run : std::span(runs).first(forgotten_count))
-      old.is_unordered |= !ExtendRange(old.forgotten, run);
-    RepackRuns(old, std::span(runs).subspan(forgotten_count));
+void MoveOldestProgression(NumberHistory& recent, OldSteps& old) {
+  constexpr size_t kMaxBytesPerProgression = 30;
+  if (old.packed_progressions.size() + kMaxBytesPerProgression > OldSteps::kMaxByteCount) {
+    const std::vector<Progression> progressions = UnpackProgressions(old);
+    const size_t forgotten_count = progressions.size() / 8;
+    for (const Progression& progression : std::span(progressions).first(forgotten_count))
+      old.is_unordered |= !ExtendRange(old.forgotten, progression);
+    RepackProgressions(old, std::span(progressions).subspan(forgotten_count));
   }
-  const NumberRun run = recent.ExtractFirstRun();
-  ExtendRange(old.bounds, run);
-  PackRun(old, run);
+  const Progression progression = recent.ExtractFirstProgression();
+  ExtendRange(old.bounds, progression);
+  PackProgression(old, progression);
 }
 
 void ConvertFullHistory(NumberHistory& recent, SparseField<OldSteps>& old) {
   if (!recent.IsFull()) return;
   const StepRange forgotten = StepHistory(recent, old.GetValue()).GetForgottenRange();
   old.GetMutableValue().forgotten = forgotten;
-  MoveOldestRun(recent, old.GetMutableValue());
+  MoveOldestProgression(recent, old.GetMutableValue());
 }
 
-std::vector<NumberRun> SubtractStepsAfter(std::vector<NumberRun> runs, int64_t step) {
-  if (step < -1) runs = SubtractRange(runs, step + 1, UINT64_MAX);
-  return SubtractRange(runs, std::max<int64_t>(step + 1, 0), INT64_MAX);
+std::vector<Progression> SubtractStepsAfter(std::vector<Progression> progressions, int64_t step) {
+  if (step < -1) progressions = SubtractRange(progressions, step + 1, UINT64_MAX);
+  return SubtractRange(progressions, std::max<int64_t>(step + 1, 0), INT64_MAX);
 }
 
 }  // namespace
@@ -86,32 +87,33 @@ std::vector<NumberRun> SubtractStepsAfter(std::vector<NumberRun> runs, int64_t s
 void AppendStep(NumberHistory& recent, SparseField<OldSteps>& old, int64_t step) {
   ConvertFullHistory(recent, old);
   recent.Append(step);
-  if (recent.IsFull()) MoveOldestRun(recent, old.GetMutableValue());
+  if (recent.IsFull()) MoveOldestProgression(recent, old.GetMutableValue());
 }
 
 void EraseStepsAfter(NumberHistory& recent, SparseField<OldSteps>& old, int64_t step) {
   if (step == INT64_MAX) return;
   ConvertFullHistory(recent, old);
-  recent.AssignRuns(SubtractStepsAfter(recent.ListRuns(), step));
+  recent.AssignProgressions(SubtractStepsAfter(recent.ListProgressions(), step));
   if (std::max(old->bounds.highest, old->forgotten.highest) <= step) return;
   OldSteps& steps = old.GetMutableValue();
-  RepackRuns(steps, SubtractStepsAfter(UnpackRuns(steps), step));
+  RepackProgressions(steps, SubtractStepsAfter(UnpackProgressions(steps), step));
   for (StepRange* range : {&steps.bounds, &steps.forgotten}) {
     if (range->highest > step) range->highest = step;
     if (range->lowest > step) *range = {};
   }
 }
 
-const std::vector<NumberRun>& StepHistory::GetOldRuns() const {
-  if (old_runs_.empty()) old_runs_ = UnpackRuns(old_);
-  return old_runs_;
+const std::vector<Progression>& StepHistory::GetOldProgressions() const {
+  if (old_progressions_.empty()) old_progressions_ = UnpackProgressions(old_);
+  return old_progressions_;
 }
 
 bool StepHistory::Contains(int64_t step) const {
   return recent_.Contains(step) || step == old_.bounds.lowest ||
          (old_.bounds.Contains(step) &&
-          std::ranges::any_of(GetOldRuns(),
-                              [&](const NumberRun& run) { return run.Contains(step); }));
+          std::ranges::any_of(GetOldProgressions(), [&](const Progression& progression) {
+            return progression.Contains(step);
+          }));
 }
 
 StepRange StepHistory::GetBounds() const {
@@ -135,7 +137,8 @@ bool StepHistory::IsOrdered() const {
   if (is_ordered_) return *is_ordered_;
   StepRange range = old_.forgotten;
   bool is_ordered = !old_.is_unordered;
-  for (const NumberRun& run : GetOldRuns()) is_ordered &= ExtendRange(range, run);
+  for (const Progression& progression : GetOldProgressions())
+    is_ordered &= ExtendRange(range, progression);
   return is_ordered_.emplace(is_ordered && ExtendRange(range, recent_));
 }
 

@@ -20,18 +20,19 @@ struct StepRange {
   bool Contains(int64_t step) const { return lowest <= step && step <= highest; }
 };
 
-// The runs that have left a NumberHistory, at about two bytes per unevenly spaced step. It is
-// bounded, and knows what it has forgotten. Snapshots and archives store it, so only append to it.
+// The progressions that have left a NumberHistory, at about two bytes per unevenly spaced step. It
+// is bounded, and knows what it has forgotten. Snapshots and archives store it, so only append to
+// it.
 struct OldSteps {
   static constexpr size_t kMaxByteCount = 4096;
 
-  // For each run, oldest first: its distance from the previous one, its number of strides, and the
-  // stride, as varints.
-  Bytes packed_runs;
-  uint64_t run_count = 0;
-  uint64_t last_number = 0;   // Of the newest run.
+  // For each progression, oldest first: its distance from the previous one, its number of strides,
+  // and the stride, as varints.
+  Bytes packed_progressions;
+  uint64_t progression_count = 0;
+  uint64_t last_number = 0;   // Of the newest progression.
   StepRange bounds;           // `lowest` was put, and no step above `highest` was.
-  StepRange forgotten;        // Has the steps that have left `packed_runs`.
+  StepRange forgotten;        // Has the steps that have left `packed_progressions`.
   bool is_unordered = false;  // One of those did not exceed the step before it.
 };
 
@@ -40,7 +41,7 @@ struct OldSteps {
 void AppendStep(NumberHistory& recent, SparseField<OldSteps>& old, int64_t step);
 void EraseStepsAfter(NumberHistory& recent, SparseField<OldSteps>& old, int64_t step);
 
-// A view of both parts. It unpacks the old runs at most once.
+// A view of both parts. It unpacks the old progressions at most once.
 class StepHistory {
  public:
   StepHistory(const NumberHistory& recent, const OldSteps& old) : recent_(recent), old_(old) {}
@@ -56,11 +57,11 @@ class StepHistory {
   bool IsOrdered() const;
 
  private:
-  const std::vector<NumberRun>& GetOldRuns() const;
+  const std::vector<Progression>& GetOldProgressions() const;
 
   const NumberHistory& recent_;
   const OldSteps& old_;
-  mutable std::vector<NumberRun> old_runs_;
+  mutable std::vector<Progression> old_progressions_;
   mutable std::optional<bool> is_ordered_;
 };
 

@@ -26,7 +26,9 @@ void CompletionDetector::OnCommitApplied(std::string_view stream, int64_t step) 
   const StreamRuns& runs = context_.state().runs().GetStream(entry->first);
   const auto count = runs.pending_steps.find(step);
   // From the run's third step on, only the shard's last name of a step passes this.
-  if (count == runs.pending_steps.end() || count->second < runs.census.recurring_name_count) return;
+  if (count == runs.pending_steps.end() ||
+      count->second < runs.name_statistics.recurring_name_count)
+    return;
   WatchedStream& watched = entry->second;
   watched.unreported_step = step;
   if (!std::exchange(watched.is_reporting, true)) tasks_.Spawn(SendReports(entry->first, watched));
@@ -59,7 +61,7 @@ bool CompletionDetector::AddCount(const ReportStepCountRequest& report) {
   auto& counts = entry->second.counts;
   if (std::exchange(entry->second.run, report.run) != report.run) counts.clear();
   counts.erase(counts.begin(), counts.upper_bound(record.newest_complete_step.value_or(kMinStep)));
-  std::map<GroupId, uint64_t>& step_counts = counts[report.step];
+  std::map<RaftGroupId, uint64_t>& step_counts = counts[report.step];
   step_counts[report.source_shard] = report.name_count;
   uint64_t name_count = 0;
   for (const auto& [shard, count] : step_counts) name_count += count;

@@ -34,7 +34,7 @@ class CompletionDetector {
     bool is_reporting = false;
     // On the home shard: the latest counts of `run`, by step and shard.
     RunId run = 0;
-    std::map<int64_t, std::map<GroupId, uint64_t>> counts;
+    std::map<int64_t, std::map<RaftGroupId, uint64_t>> counts;
   };
 
   bool IsExpired(const WatchedStream& stream) const;

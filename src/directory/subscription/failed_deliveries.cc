@@ -70,7 +70,7 @@ std::vector<ParkedVersion> FailedDeliveries::ListParkedVersions(std::string_view
   return versions;
 }
 
-std::vector<ParkedVersion> FailedDeliveries::FindLapsedVersions() {
+std::vector<ParkedVersion> FailedDeliveries::FindExpiredVersions() {
   std::vector<ParkedVersion> versions;
   auto entry = parked_.lower_bound(next_inspected_key_);
   for (size_t count = 0; count < NameScanner::kStepSize && entry != parked_.end();

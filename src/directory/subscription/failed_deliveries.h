@@ -30,7 +30,7 @@ class FailedDeliveries {
   // Lists those of all groups if `group` is empty.
   std::vector<ParkedVersion> ListParkedVersions(std::string_view group) const;
   // Returns the next few that have since retired or been lost, whose events are due.
-  std::vector<ParkedVersion> FindLapsedVersions();
+  std::vector<ParkedVersion> FindExpiredVersions();
 
  private:
   using Key = std::tuple<std::string, std::string, Version>;  // Group, name and version.

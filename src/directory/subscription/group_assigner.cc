@@ -23,7 +23,7 @@ constexpr size_t kMaxListedProblemCount = 8;
 constexpr uint32_t kMaxMoveCount = 2;
 
 // From this size, a second transfer costs enough to need GroupTunables::min_gain.
-constexpr uint64_t kMinCostlyTransferBytes = kMiB;
+constexpr uint64_t kMinLargeTransferBytes = kMiB;
 
 // Returns the lower median of the values that are not 0, or 0.
 double FindKnownMedian(std::vector<double> values) {
@@ -121,8 +121,8 @@ void GroupAssigner::RecordProgress(MemberModel& member, const ReportMemberReques
 // Its put has not asked for a plan, or has asked a former assigner.
 void GroupAssigner::AdoptTransfer(MemberModel& member, const BacklogOffer& offer) {
   if (!offer.is_missing || offer.wait_time < tunables_.min_measurement_time ||
-      offer.byte_count < offer.version_count * kMinCostlyTransferBytes ||
-      offer.version_count == 0 || summary_.median.seconds_per_byte == 0 ||
+      offer.byte_count < offer.version_count * kMinLargeTransferBytes || offer.version_count == 0 ||
+      summary_.median.seconds_per_byte == 0 ||
       member.link().transfers().size() >= kMaxExpectedObjectCount) {
     return;
   }
@@ -131,7 +131,7 @@ void GroupAssigner::AdoptTransfer(MemberModel& member, const BacklogOffer& offer
 
 bool GroupAssigner::AreSlowPathsCommon() const {
   constexpr double kMinShare = 0.125;
-  return static_cast<double>(schedule_.harmed_count()) >
+  return static_cast<double>(schedule_.delayed_count()) >
          std::max(kMinShare * summary_.name_count, 1.0);
 }
 
@@ -139,19 +139,19 @@ void GroupAssigner::RecordTransferTime(const MemberModel& member, const Transfer
   constexpr double kMinSlowdown = 1.4;
   // Any idle time of the link matters to a producer whose puts wait for one another.
   constexpr double kMinSlowdownIfBehind = 1.1;
-  constexpr double kHarmfulSlowdown = 2.5;
+  constexpr double kMinDelayingSlowdown = 2.5;
   const NodeId node = member.description().node;
   const double slowdown = (time.seconds - ToSeconds(tunables_.min_gain)) /
                           (time.link_seconds * summary_.median.GetNoiseFactor());
   const TimePoint now = loop_.GetTime();
   const bool is_behind = schedule_.IsBehind(time.name, now);
   const bool is_slow = slowdown >= (is_behind ? kMinSlowdownIfBehind : kMinSlowdown);
-  const bool is_harmful = is_slow && (is_behind || slowdown >= kHarmfulSlowdown);
-  if (time.is_complete || is_harmful) schedule_.SetHarmed(time.name, is_harmful);
+  const bool delays_name = is_slow && (is_behind || slowdown >= kMinDelayingSlowdown);
+  if (time.is_complete || delays_name) schedule_.SetDelayed(time.name, delays_name);
   if (time.is_complete && !is_slow) paths_.RecordFastTransfer(time.producer, node);
   if (!is_slow) return;
   double weight = 0.375;
-  if (is_harmful) weight = AreSlowPathsCommon() ? 1 : 0.5;
+  if (delays_name) weight = AreSlowPathsCommon() ? 1 : 0.5;
   paths_.RecordSlowTransfer(time.producer, node, time.object,
                             time.seconds / static_cast<double>(time.size), weight, now);
   if (paths_.GetSecondsPerByte(time.producer, node, now) > 0 &&
@@ -314,7 +314,7 @@ std::optional<SubscriptionId> GroupAssigner::PlanVersion(const PlanVersionReques
   MemberModel* member =
       ChoosePlannedMember(request, exchanged_owner != nullptr ? exchanged_owner : owner);
   if (member == nullptr) return std::nullopt;
-  if (owner != nullptr && exchanged_owner == nullptr && member != owner) RecordRelief(*owner);
+  if (owner != nullptr && exchanged_owner == nullptr && member != owner) RecordOffload(*owner);
   if (member == owner && IsInDomainOf(*owner, request.producer)) {
     member = ExchangeName(request, *owner);
   }
@@ -460,10 +460,10 @@ MemberModel* GroupAssigner::ChoosePlannedMember(const PlanVersionRequest& reques
       .member;
 }
 
-void GroupAssigner::RecordRelief(MemberModel& member) {
+void GroupAssigner::RecordOffload(MemberModel& member) {
   constexpr double kMaxFairShare = 1.125;
-  member.RecordRelief(member.GetRelativeLoad() <= kMaxFairShare * summary_.mean_load,
-                      loop_.GetTime());
+  member.RecordOffload(member.GetRelativeLoad() <= kMaxFairShare * summary_.mean_load,
+                       loop_.GetTime());
 }
 
 void GroupAssigner::MoveLateTransfers(MemberModel& source, std::vector<NameMove>& moves) {
@@ -514,7 +514,7 @@ void GroupAssigner::MoveLateTransfers(MemberModel& source, std::vector<NameMove>
                                 time.seconds / static_cast<double>(time.size), /*weight=*/1, now);
     }
     moves.push_back({transfer.name, destination->id(), /*includes_backlog=*/true, object});
-    RecordRelief(source);
+    RecordOffload(source);
     MovePlan(object, *destination);
     missing_bytes -= static_cast<double>(byte_count);
   }
@@ -591,7 +591,7 @@ void GroupAssigner::MoveBacklog(MemberModel& source, const std::vector<BacklogOf
       if (member == &source || other.is_overdue || !is_polling) continue;
       // A second transfer must not take the link from a first one. It also abandons the objects on
       // the source's node, so it waits until the destination would otherwise run out of work.
-      if (offer.byte_count >= kMinCostlyTransferBytes &&
+      if (offer.byte_count >= kMinLargeTransferBytes &&
           (other.is_receiving || other.has_queue || other.has_backlog)) {
         continue;
       }
@@ -611,7 +611,7 @@ void GroupAssigner::MoveBacklog(MemberModel& source, const std::vector<BacklogOf
     }
     if (destination == nullptr) continue;
     moves.push_back({offer.name, destination->id(), /*includes_backlog=*/true});
-    RecordRelief(source);
+    RecordOffload(source);
     schedule_.MoveName(offer.name, destination->id());
     if (is_planned) MovePlan(offer.first_object, *destination);
     // Its next report is the first that can show the versions. Those of a held name come later.
@@ -631,7 +631,7 @@ double GroupAssigner::GetRequiredGain(const BacklogOffer& offer, const MemberFor
       destination.is_idle ? service_seconds / 4 : std::max(2 * service_seconds, source_finish / 4);
   // The member does not wait for an acknowledgement in vain.
   if (offer.is_held) gain = std::max(gain, service_seconds);
-  if (offer.byte_count < kMinCostlyTransferBytes) return gain;
+  if (offer.byte_count < kMinLargeTransferBytes) return gain;
   const double transfer_seconds = static_cast<double>(offer.byte_count) *
                                   destination.speeds.seconds_per_byte /
                                   static_cast<double>(offer.version_count);

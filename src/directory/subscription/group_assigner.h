@@ -95,7 +95,7 @@ class GroupAssigner {
   // A member in the producer's domain takes a second transfer. Returns another member if that has a
   // name that `owner` can take in exchange, and otherwise `owner`.
   MemberModel* ExchangeName(const PlanVersionRequest& request, MemberModel& owner);
-  void RecordRelief(MemberModel& member);
+  void RecordOffload(MemberModel& member);
 
   void MoveLateTransfers(MemberModel& source, std::vector<NameMove>& moves);
   // Returns null unless another member would do much better than `remaining_seconds`.

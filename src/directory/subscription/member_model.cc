@@ -89,8 +89,8 @@ void MemberModel::AdjustLoad(double rate, TimePoint now) {
   load_adjustment_expiry_ = now + 3 * tunables_.idle_report_interval;
 }
 
-void MemberModel::RecordRelief(bool had_fair_share, TimePoint now) {
-  relief_time_ = now;
+void MemberModel::RecordOffload(bool had_fair_share, TimePoint now) {
+  offload_time_ = now;
   if (had_fair_share) probation_end_time_ = now + tunables_.probation_time;
 }
 
@@ -170,16 +170,16 @@ std::string MemberModel::DescribeProblem(const MemberSpeeds& median, double typi
   }
   const MemberSpeeds own = GetOwnSpeeds();
   const double busy_seconds = GetBusySeconds(now);
-  const bool was_relieved = relief_time_ && now < *relief_time_ + tunables_.probation_time;
-  if (relief_time_ && median.service_seconds > 0 && state_.held_count > 0 && !state_.is_waiting &&
-      *relief_time_ + FromSeconds(busy_seconds) >= now &&
+  const bool was_offloaded = offload_time_ && now < *offload_time_ + tunables_.probation_time;
+  if (offload_time_ && median.service_seconds > 0 && state_.held_count > 0 && !state_.is_waiting &&
+      *offload_time_ + FromSeconds(busy_seconds) >= now &&
       busy_seconds > ToSeconds(kMinProblemTime) + kLargeSlowdown * median.service_seconds) {
     return fmt::format(
         "is slow: it has acknowledged nothing for {}, while the median member needs {} for a "
         "version",
         FormatSeconds(busy_seconds), FormatSeconds(median.service_seconds));
   }
-  if (!was_relieved) return "";
+  if (!was_offloaded) return "";
   const double min_slowdown =
       state_.completed_count < kMinSampleCount ? kLargeSlowdown : kMinSlowdown;
   // The average takes several seconds to show a small change.

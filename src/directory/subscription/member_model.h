@@ -108,7 +108,7 @@ class MemberModel {
   // Counts a change of its names that its reports do not show yet.
   void AdjustLoad(double rate, TimePoint now);
   // It has lost a version because it would have been late.
-  void RecordRelief(bool had_fair_share, TimePoint now);
+  void RecordOffload(bool had_fair_share, TimePoint now);
 
   MemberSpeeds GetOwnSpeeds() const;
   MemberForecast Forecast(const MemberSpeeds& median, TimePoint now) const;
@@ -147,7 +147,7 @@ class MemberModel {
   bool has_current_speeds_ = true;
   TimePoint completion_time_;
   uint64_t group_completion_count_ = 0;  // At `completion_time_`.
-  std::optional<TimePoint> relief_time_;
+  std::optional<TimePoint> offload_time_;
   TimePoint probation_end_time_;
 };
 

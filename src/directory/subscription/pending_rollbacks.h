@@ -10,9 +10,10 @@
 
 namespace rostrum {
 
-// The rollbacks that a shard's leader expects. A rollback spares the versions that commit after its
-// call, but its event would make a consumer discard them, so their events wait for it. So do the
-// puts with a sequence, because a name's history does not record that a retired version was spared.
+// The rollbacks that a shard's leader expects. A rollback exempts the versions that commit after
+// its call, but its event would make a consumer discard them, so their events wait for it. So do
+// the puts with a sequence, because a name's history does not record that a retired version was
+// exempt.
 //
 // A hold begins as soft state, when the call reads the shard's clock. Once the rollback is
 // prepared, the log has it. The home shard then aborts the rollback unless every hold still has its

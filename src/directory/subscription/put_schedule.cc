@@ -61,11 +61,11 @@ void PutSchedule::SetMember(uint64_t name_hash, SubscriptionId member) {
   entries_by_member_[MakeMemberKey(name_hash, entry)] = &entry;
 }
 
-void PutSchedule::SetHarmed(std::string_view name, bool is_harmed) {
-  if (is_harmed && FindEntry(name) != nullptr) {
-    harmed_names_.insert(HashText(name));
+void PutSchedule::SetDelayed(std::string_view name, bool is_delayed) {
+  if (is_delayed && FindEntry(name) != nullptr) {
+    delayed_names_.insert(HashText(name));
   } else {
-    harmed_names_.erase(HashText(name));
+    delayed_names_.erase(HashText(name));
   }
 }
 
@@ -79,7 +79,7 @@ void PutSchedule::RemoveExpiredEntries(TimePoint now) {
     const Duration lifetime = std::max(kMaxFirstInterval, 3 * entry.interval.value_or(Duration()));
     if (now < entry.plan_time + lifetime) return false;
     entries_by_member_.erase(MakeMemberKey(name_hash, entry));
-    harmed_names_.erase(name_hash);
+    delayed_names_.erase(name_hash);
     return true;
   });
 }

@@ -25,8 +25,8 @@ class PutSchedule {
   void RecordArrival(std::string_view name, ObjectId object, TimePoint now);
   void MoveName(std::string_view name, SubscriptionId member);
   // A harmed name's latest transfer has had a slow path, and that has delayed the name.
-  void SetHarmed(std::string_view name, bool is_harmed);
-  size_t harmed_count() const { return harmed_names_.size(); }
+  void SetDelayed(std::string_view name, bool is_delayed);
+  size_t delayed_count() const { return delayed_names_.size(); }
   // The name's next put is expected to go to another member.
   void MarkLeaving(std::string_view name);
   // Gives `destination` a name of `source` that is due, is as large as `request`, and whose
@@ -76,7 +76,7 @@ class PutSchedule {
 
   std::map<uint64_t, Entry> entries_;  // By the hash of the name.
   std::map<MemberKey, const Entry*, std::greater<>> entries_by_member_;
-  std::set<uint64_t> harmed_names_;
+  std::set<uint64_t> delayed_names_;
   Duration latest_interval_{};  // It stands in for that of a name with one put.
 };
 

@@ -20,7 +20,8 @@ std::strong_ordering CompareRegistrations(const RegisterSubscriberRequest& reque
 }  // namespace
 
 SubscriberTable::SubscriberTable(EventLoop& loop, ClusterView& view, const EventSource& source,
-                                 GroupId shard, std::function<void(ParkVersionRequest)> log_parking)
+                                 RaftGroupId shard,
+                                 std::function<void(ParkVersionRequest)> log_parking)
     : loop_(loop),
       view_(view),
       source_(source),
@@ -130,7 +131,8 @@ void SubscriberTable::NotifyBacklogChange(std::string_view group, std::string_vi
 Task<> SubscriberTable::MonitorParkedVersions() {
   while (failures_.HasParkedVersions()) {
     co_await Sleep(loop_, view_.settings().GetSuspicionTimeout());
-    for (const ParkedVersion& parked : failures_.FindLapsedVersions()) ReleaseParkedVersion(parked);
+    for (const ParkedVersion& parked : failures_.FindExpiredVersions())
+      ReleaseParkedVersion(parked);
   }
 }
 

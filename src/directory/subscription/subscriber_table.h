@@ -18,7 +18,7 @@ namespace rostrum {
 class SubscriberTable : public ShardSubscriptions {
  public:
   // `log_parking` is called for each version that the table parks.
-  SubscriberTable(EventLoop& loop, ClusterView& view, const EventSource& source, GroupId shard,
+  SubscriberTable(EventLoop& loop, ClusterView& view, const EventSource& source, RaftGroupId shard,
                   std::function<void(ParkVersionRequest)> log_parking = {});
 
   void OnVersionCommitted(const ObjectDescriptor& object, NodeId producer) override;
@@ -86,7 +86,7 @@ class SubscriberTable : public ShardSubscriptions {
   EventLoop& loop_;
   ClusterView& view_;
   const EventSource& source_;
-  GroupId shard_;
+  RaftGroupId shard_;
   TimePoint claim_start_time_;
   PendingRollbacks pending_rollbacks_;
   FailedDeliveries failures_{source_};

@@ -20,10 +20,10 @@ namespace {
 // `registry` while it exists.
 class ServedShard final : public SubscriberTable {
  public:
-  using Registry = std::map<GroupId, ServedShard*>;
+  using Registry = std::map<RaftGroupId, ServedShard*>;
 
   ServedShard(Registry& registry, EventLoop& loop, ClusterView& view, const EventSource& source,
-              GroupId shard, raft::Group& group, const GroupTunables& tunables,
+              RaftGroupId shard, raft::Group& group, const GroupTunables& tunables,
               std::function<void(ParkVersionRequest)> log_parking)
       : SubscriberTable(loop, view, source, shard, std::move(log_parking)),
         registry_(registry),
@@ -129,7 +129,7 @@ class SubscriptionServiceImpl final : public SubscriptionService {
     handlers_.Register(this, &SubscriptionServiceImpl::EvictMember);
   }
 
-  std::unique_ptr<ShardSubscriptions> ServeShard(GroupId shard, const EventSource& source,
+  std::unique_ptr<ShardSubscriptions> ServeShard(RaftGroupId shard, const EventSource& source,
                                                  raft::Group& group) override {
     return std::make_unique<ServedShard>(
         shards_, loop_, view_, source, shard, group, tunables_,
@@ -137,13 +137,13 @@ class SubscriptionServiceImpl final : public SubscriptionService {
   }
 
  private:
-  Result<ServedShard*> FindShard(GroupId shard) const {
+  Result<ServedShard*> FindShard(RaftGroupId shard) const {
     const auto entry = shards_.find(shard);
     if (entry != shards_.end()) return entry->second;
     return MakeError(ErrorCode::kNotLeader, "this node does not lead shard {}", ToInteger(shard));
   }
 
-  Task<Result<ServedShard*>> FindShardAfterReadBarrier(GroupId id, Epoch epoch) const {
+  Task<Result<ServedShard*>> FindShardAfterReadBarrier(RaftGroupId id, Epoch epoch) const {
     const TimePoint deadline = loop_.MakeDeadline(view_.settings().failure_timeout);
     Result<ServedShard*> shard = FindShard(id);
     while (shard.ok() && !(*shard)->HasAppliedEpoch(epoch)) {

@@ -53,7 +53,8 @@ class SubscriptionService {
   virtual ~SubscriptionService() = default;
 
   // Serves `shard` until the result is destroyed, which the shard does when its leadership ends.
-  virtual std::unique_ptr<ShardSubscriptions> ServeShard(GroupId shard, const EventSource& source,
+  virtual std::unique_ptr<ShardSubscriptions> ServeShard(RaftGroupId shard,
+                                                         const EventSource& source,
                                                          raft::Group& group) = 0;
 };
 

@@ -11,7 +11,7 @@ void AdoptOrphans();
 // Reaps the children that have exited, except `command_pid`.
 void ReapOrphans(pid_t command_pid);
 
-// Kills all children and their descendants. It spares nodes, which a command may have started with
+// Kills all children and their descendants. It exempts nodes, which a command may have started with
 // `rostrum up` (I12).
 void KillOrphans();
 

@@ -166,7 +166,7 @@ class RunSupervisor {
 
   bool HasEveryShard() {
     const auto status = admin_.Call(session::StatusRequest{settings_.failure_timeout});
-    return status.ok() && std::ranges::none_of(status->shards, [](const GroupSummary& shard) {
+    return status.ok() && std::ranges::none_of(status->shards, [](const RaftGroupSummary& shard) {
              return shard.leader.empty();
            });
   }

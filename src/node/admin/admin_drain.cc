@@ -27,10 +27,10 @@ Task<Status> CheckDrained(AdminContext context, NodeId node) {
   }
   if (replica_count > 0)
     co_return MakeError(ErrorCode::kUnavailable, "it holds {} replicas", replica_count);
-  for (const GroupId group : context.view.map().ListGroups()) {
-    const GroupPlacement& placement = context.view.map().GetPlacement(group);
+  for (const RaftGroupId group : context.view.map().ListRaftGroups()) {
+    const RaftGroupPlacement& placement = context.view.map().GetPlacement(group);
     if (placement.active_voters.contains(node) || std::ranges::count(placement.voters, node) > 0) {
-      co_return MakeError(ErrorCode::kUnavailable, "it is a voter of {}", DescribeGroup(group));
+      co_return MakeError(ErrorCode::kUnavailable, "it is a voter of {}", DescribeRaftGroup(group));
     }
   }
   co_return Status();

@@ -13,16 +13,19 @@
 namespace rostrum {
 namespace {
 
-std::vector<LostGroup> FindLostGroups(const SpaceInspection& inspection, const ClusterView& view) {
-  std::vector<LostGroup> lost_groups;
-  for (const GroupId group : inspection.ListGroups(view.map())) {
-    if (auto lost = inspection.AssessGroup(group, view)) lost_groups.push_back(std::move(*lost));
+std::vector<LostRaftGroup> FindLostRaftGroups(const SpaceInspection& inspection,
+                                              const ClusterView& view) {
+  std::vector<LostRaftGroup> lost_groups;
+  for (const RaftGroupId group : inspection.ListRaftGroups(view.map())) {
+    if (auto lost = inspection.AssessRaftGroup(group, view))
+      lost_groups.push_back(std::move(*lost));
   }
   return lost_groups;
 }
 
-bool IsEveryGroupLost(const SpaceInspection& inspection, const ClusterView& view) {
-  return FindLostGroups(inspection, view).size() == inspection.ListGroups(view.map()).size();
+bool IsEveryRaftGroupLost(const SpaceInspection& inspection, const ClusterView& view) {
+  return FindLostRaftGroups(inspection, view).size() ==
+         inspection.ListRaftGroups(view.map()).size();
 }
 
 // One run of `rostrum recover --accept-loss`. If it fails, another one with a new generation
@@ -35,7 +38,7 @@ class Recovery {
         accepted_groups_(request.accepted_groups),
         deadline_(context.loop.MakeDeadline(request.timeout)) {}
 
-  Task<Result<std::vector<LostGroup>>> Run() {
+  Task<Result<std::vector<LostRaftGroup>>> Run() {
     const Result<SpaceInspection> inspection = co_await SpaceInspection::Collect(context_);
     ROSTRUM_CO_RETURN_IF_ERROR(inspection);
     if (generation_ <= inspection->GetLastGeneration() || generation_ > kMaxRecoveryGeneration) {
@@ -44,39 +47,40 @@ class Recovery {
                           ToInteger(generation_), ToInteger(inspection->GetLastGeneration()),
                           ToInteger(kMaxRecoveryGeneration));
     }
-    if (const auto controller = inspection->AssessGroup(kControllerGroup, context_.view)) {
+    if (const auto controller = inspection->AssessRaftGroup(kControllerGroup, context_.view)) {
       ROSTRUM_CO_RETURN_IF_ERROR(CheckLossAccepted(kControllerGroup));
-      ROSTRUM_CO_RETURN_IF_ERROR(co_await RefoundController(*inspection, *controller));
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await RebootstrapController(*inspection, *controller));
     }
     // Only the map tells of a shard that has no member left.
     ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitEpoch(Epoch{1}));
-    const std::vector<LostGroup> lost_groups = FindLostGroups(*inspection, context_.view);
+    const std::vector<LostRaftGroup> lost_groups = FindLostRaftGroups(*inspection, context_.view);
     if (lost_groups.empty()) co_return lost_groups;
 
     FenceShardsRequest fence{generation_, inspection->ListNodes()};
-    for (const LostGroup& lost : lost_groups) {
+    for (const LostRaftGroup& lost : lost_groups) {
       ROSTRUM_CO_RETURN_IF_ERROR(CheckLossAccepted(lost.group));
       if (lost.group != kControllerGroup) fence.shards.push_back(lost.group);
     }
     const auto reply = co_await context_.leaders.Call(kControllerGroup, fence, deadline_);
     ROSTRUM_CO_RETURN_IF_ERROR(reply);
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await AssignFounders(fence.shards, reply->epoch));
-    for (const LostGroup& lost : lost_groups) {
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await AssignBootstrapVoters(fence.shards, reply->epoch));
+    for (const LostRaftGroup& lost : lost_groups) {
       ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitVoters(lost.group));
     }
     co_return lost_groups;
   }
 
  private:
-  Status CheckLossAccepted(GroupId group) const {
+  Status CheckLossAccepted(RaftGroupId group) const {
     if (!accepted_groups_ || accepted_groups_->contains(group)) return {};
     return MakeError(ErrorCode::kLost,
                      "{} is lost too, which the plan did not show, so no shard was changed. Run "
                      "`rostrum recover` again to see its missing voters",
-                     DescribeGroup(group));
+                     DescribeRaftGroup(group));
   }
 
-  Task<Status> RefoundController(const SpaceInspection& inspection, const LostGroup& controller) {
+  Task<Status> RebootstrapController(const SpaceInspection& inspection,
+                                     const LostRaftGroup& controller) {
     const FetchMapRequest fetch;
     auto newest = co_await context_.rpc.Call(inspection.FindNodeWithNewestMap(), fetch, deadline_);
     ROSTRUM_CO_RETURN_IF_ERROR(newest);
@@ -91,21 +95,21 @@ class Recovery {
         FetchNewestStreamTable(inspection, saved.ok() ? saved->table : StreamTable());
     const Result<StreamTable> stream_table = co_await table_fetch;
     ROSTRUM_CO_RETURN_IF_ERROR(stream_table);
-    StreamEvidence evidence{!IsEveryGroupLost(inspection, context_.view)};
+    StreamEvidence evidence{!IsEveryRaftGroupLost(inspection, context_.view)};
     if (saved.ok() && !saved->table.is_outdated && saved->table.streams == stream_table->streams)
       evidence.space_directory_id = saved->space_directory_id;
-    const RefoundControllerRequest request{generation_, newest->map.value_or(ClusterMap()),
-                                           *stream_table, evidence};
-    const NodeId founder = MakeNodeId(controller.founder);
+    const RebootstrapControllerRequest request{generation_, newest->map.value_or(ClusterMap()),
+                                               *stream_table, evidence};
+    const NodeId bootstrap_voter = MakeNodeId(controller.bootstrap_voter);
     const ProbeRequest probe;
-    const Result<ProcessId> process = co_await context_.rpc.Call(founder, probe, deadline_);
+    const Result<ProcessId> process = co_await context_.rpc.Call(bootstrap_voter, probe, deadline_);
     ROSTRUM_CO_RETURN_IF_ERROR(process);
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.rpc.Call(founder, request, deadline_));
-    co_return co_await AwaitFounding(controller.founder, *process);
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.rpc.Call(bootstrap_voter, request, deadline_));
+    co_return co_await AwaitBootstrap(controller.bootstrap_voter, *process);
   }
 
-  // A founder that restarts before its election has forgotten the request.
-  Task<Status> AwaitFounding(const std::string& founder, ProcessId process) {
+  // A bootstrap voter that restarts before its election has forgotten the request.
+  Task<Status> AwaitBootstrap(const std::string& bootstrap_voter, ProcessId process) {
     const Duration failure_timeout = context_.view.settings().failure_timeout;
     const auto epoch = GetGenerationStart<Epoch>(generation_);
     const ProbeRequest probe;
@@ -114,14 +118,14 @@ class Recovery {
           epoch, std::min(deadline_, context_.loop.MakeDeadline(failure_timeout)));
       if (has_map) break;
       const Result<ProcessId> reply = co_await context_.rpc.Call(
-          MakeNodeId(founder), probe,
+          MakeNodeId(bootstrap_voter), probe,
           std::min(deadline_, context_.loop.MakeDeadline(failure_timeout)));
       failure_count = reply.ok() && *reply == process ? 0 : failure_count + 1;
       if (failure_count == 2) {
         co_return MakeError(
             ErrorCode::kUnavailable,
-            "node {:?} failed while it founded the controller; run `rostrum recover` again",
-            founder);
+            "node {:?} failed while it bootstrapped the controller; run `rostrum recover` again",
+            bootstrap_voter);
       }
     }
     co_return co_await AwaitEpoch(epoch);
@@ -153,16 +157,16 @@ class Recovery {
 
   // Once every node has `fence_epoch` or is dead, the surviving logs are final, and no holder obeys
   // a decision of the earlier generation.
-  Task<Status> AssignFounders(const std::vector<GroupId>& shards, Epoch fence_epoch) {
+  Task<Status> AssignBootstrapVoters(const std::vector<RaftGroupId>& shards, Epoch fence_epoch) {
     while (true) {
       const Result<SpaceInspection> inspection = co_await SpaceInspection::Collect(context_);
       const Status adoption = inspection.ok()
                                   ? inspection->CheckAdoption(context_.view.map(), fence_epoch)
                                   : inspection.status();
       if (adoption.ok()) {
-        AssignFoundersRequest request{generation_};
-        for (const GroupId shard : shards)
-          request.founders[shard] = inspection->ChooseFounder(shard);
+        AssignBootstrapVotersRequest request{generation_};
+        for (const RaftGroupId shard : shards)
+          request.bootstrap_voters[shard] = inspection->ChooseBootstrapVoter(shard);
         const auto reply = co_await context_.leaders.Call(kControllerGroup, request, deadline_);
         co_return reply.status();
       }
@@ -172,19 +176,19 @@ class Recovery {
   }
 
   // Returns once `group` has reported every voter of its placement.
-  Task<Status> AwaitVoters(GroupId group) {
+  Task<Status> AwaitVoters(RaftGroupId group) {
     while (true) {
       const ClusterMap& map = context_.view.map();
-      const GroupPlacement& placement = map.GetPlacement(group);
+      const RaftGroupPlacement& placement = map.GetPlacement(group);
       if (map.phase == SpacePhase::kRunning && placement.generation >= generation_ &&
-          placement.founding_state == FoundingState::kFounded &&
+          placement.bootstrap_state == BootstrapState::kBootstrapped &&
           placement.active_voters.size() == placement.voters.size()) {
         co_return Status();
       }
       if (context_.loop.HasPassed(deadline_)) {
         co_return MakeError(ErrorCode::kUnavailable,
                             "{} did not start before the timeout; run `rostrum recover` again",
-                            DescribeGroup(group));
+                            DescribeRaftGroup(group));
       }
       co_await context_.view.WaitForChange(deadline_);
     }
@@ -192,7 +196,7 @@ class Recovery {
 
   const AdminContext context_;
   const RecoveryGeneration generation_;
-  const std::optional<std::set<GroupId>> accepted_groups_;
+  const std::optional<std::set<RaftGroupId>> accepted_groups_;
   const TimePoint deadline_;
 };
 
@@ -200,14 +204,14 @@ Task<Result<RecoveryPlan>> PlanRecovery(AdminContext context,
                                         session::PlanRecoveryRequest /*request*/) {
   const Result<SpaceInspection> inspection = co_await SpaceInspection::Collect(context);
   ROSTRUM_CO_RETURN_IF_ERROR(inspection);
-  RecoveryPlan plan{FindLostGroups(*inspection, context.view), inspection->GetLastGeneration(),
+  RecoveryPlan plan{FindLostRaftGroups(*inspection, context.view), inspection->GetLastGeneration(),
                     inspection->ListNodes()};
-  plan.may_undo_stream_changes = IsEveryGroupLost(*inspection, context.view);
+  plan.may_undo_stream_changes = IsEveryRaftGroupLost(*inspection, context.view);
   co_return plan;
 }
 
-Task<Result<std::vector<LostGroup>>> RecoverSpace(AdminContext context,
-                                                  session::RecoverRequest request) {
+Task<Result<std::vector<LostRaftGroup>>> RecoverSpace(AdminContext context,
+                                                      session::RecoverRequest request) {
   Recovery recovery(context, request);
   co_return co_await recovery.Run();
 }

@@ -23,9 +23,10 @@ namespace {
 
 // `Reply` is ControllerStatus or ShardStatus.
 template <typename Reply>
-GroupSummary SummarizeGroup(const ClusterView& view, GroupId group, const Result<Reply>& reply,
-                            std::vector<std::string>& problems) {
-  GroupSummary summary;
+RaftGroupSummary SummarizeRaftGroup(const ClusterView& view, RaftGroupId group,
+                                    const Result<Reply>& reply,
+                                    std::vector<std::string>& problems) {
+  RaftGroupSummary summary;
   std::vector<std::string> silent_voters;
   for (const NodeId voter : reply.ok() ? reply->voters : view.map().GetPlacement(group).voters) {
     summary.voters.push_back(view.map().GetNodeName(voter));
@@ -186,11 +187,11 @@ Task<> AwaitDamageReports(AdminContext context, std::vector<NodeStatus>& nodes,
 Status CheckReadiness(const SpaceStatus& status, const ClusterView& view,
                       uint32_t expected_node_count) {
   const ClusterMap& map = view.map();
-  for (const GroupId group : map.ListGroups()) {
-    const GroupSummary& summary = GetGroupSummary(status, group);
+  for (const RaftGroupId group : map.ListRaftGroups()) {
+    const RaftGroupSummary& summary = GetRaftGroupSummary(status, group);
     if (summary.leader.empty())
       return MakeError(ErrorCode::kUnavailable, "{} has no leader among its voters {}",
-                       DescribeGroup(group), summary.voters);
+                       DescribeRaftGroup(group), summary.voters);
     ROSTRUM_RETURN_IF_ERROR(CheckVotersPromoted(view, group, summary));
   }
   const size_t ready_count = std::ranges::count_if(
@@ -257,11 +258,11 @@ Task<SpaceStatus> CollectStatus(AdminContext context, TimePoint call_deadline) {
     shard_replies = co_await context.leaders.CallAllShards(shard_request, recount_deadline);
   }
   status.controller =
-      SummarizeGroup(view, kControllerGroup, controller.GetValue(), status.problems);
+      SummarizeRaftGroup(view, kControllerGroup, controller.GetValue(), status.problems);
   std::set<std::string> shard_problems;
   for (const Result<ShardStatus>& shard : shard_replies) {
-    status.shards.push_back(
-        SummarizeGroup(view, static_cast<GroupId>(status.shards.size()), shard, status.problems));
+    status.shards.push_back(SummarizeRaftGroup(view, static_cast<RaftGroupId>(status.shards.size()),
+                                               shard, status.problems));
     if (!shard.ok()) continue;
     for (const NodeId voter : shard->divergent_voters) {
       status.problems.push_back(fmt::format(

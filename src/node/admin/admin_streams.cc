@@ -96,13 +96,13 @@ Task<Result<ReleasedVersionCount>> CountReleasedInShard(AdminContext context,
   }
 }
 
-// The results are indexed by GroupId.
+// The results are indexed by RaftGroupId.
 Task<std::vector<Result<ReleasedVersionCount>>> CountReleasedInShards(
     const AdminContext& context, CountReleasedVersionsRequest request, TimePoint deadline) {
   std::vector<Task<Result<ReleasedVersionCount>>> calls;
   request.cursor = {.name = request.stream};
   for (uint32_t index = 0; index < context.view.map().shards.size(); ++index) {
-    request.shard = GroupId{index};
+    request.shard = RaftGroupId{index};
     calls.push_back(CountReleasedInShard(context, request, deadline));
   }
   return RunAll(context.loop, std::move(calls));

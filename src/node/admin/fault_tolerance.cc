@@ -13,7 +13,7 @@
 namespace rostrum {
 namespace {
 
-bool IsStalled(const GroupSummary& summary, NodeId node) {
+bool IsStalled(const RaftGroupSummary& summary, NodeId node) {
   return std::ranges::count(summary.quorum.stalled_nodes, node) > 0;
 }
 
@@ -94,19 +94,19 @@ void AssessDrains(SpaceStatus& status, const ClusterMap& map,
       draining_names, domains.size(), map.tolerated_failures, 2 * map.tolerated_failures + 1));
 }
 
-void AddVoterProblems(SpaceStatus& status, const ClusterView& view, GroupId group) {
-  const GroupSummary& summary = GetGroupSummary(status, group);
+void AddVoterProblems(SpaceStatus& status, const ClusterView& view, RaftGroupId group) {
+  const RaftGroupSummary& summary = GetRaftGroupSummary(status, group);
   for (const NodeId node : summary.quorum.stalled_nodes) {
     if (!view.IsResponsive(node) || !view.map().nodes.at(node).voter_fault.empty()) continue;
     status.problems.push_back(fmt::format(
         "node {:?} does not store the log of {}; check its disk, and its link to the leader {:?}",
-        view.map().GetNodeName(node), DescribeGroup(group), summary.leader));
+        view.map().GetNodeName(node), DescribeRaftGroup(group), summary.leader));
   }
   for (const NodeId node : view.map().GetPlacement(group).stalled_learners) {
     if (!view.IsResponsive(node) || IsStalled(summary, node)) continue;
     status.problems.push_back(fmt::format(
         "node {:?} did not catch up as a voter of {}, and is replaced; check its disk and links",
-        view.map().GetNodeName(node), DescribeGroup(group)));
+        view.map().GetNodeName(node), DescribeRaftGroup(group)));
   }
   if (const Status promotion = CheckVotersPromoted(view, group, summary); !promotion.ok()) {
     status.problems.push_back(promotion.message());
@@ -119,17 +119,18 @@ bool HasUnreportedLoss(const NodeStatus& node) {
   return !node.usage.disk_error.empty() && node.usage.has_unreported_copies;
 }
 
-const GroupSummary& GetGroupSummary(const SpaceStatus& status, GroupId group) {
+const RaftGroupSummary& GetRaftGroupSummary(const SpaceStatus& status, RaftGroupId group) {
   return group == kControllerGroup ? status.controller : status.shards.at(ToInteger(group));
 }
 
-Status CheckVotersPromoted(const ClusterView& view, GroupId group, const GroupSummary& summary) {
+Status CheckVotersPromoted(const ClusterView& view, RaftGroupId group,
+                           const RaftGroupSummary& summary) {
   const ClusterMap& map = view.map();
   for (const NodeId voter : map.GetPlacement(group).voters) {
     const std::string name = map.GetNodeName(voter);
     if (view.IsResponsive(voter) && std::ranges::count(summary.voters, name) == 0) {
       return MakeError(ErrorCode::kUnavailable, "node {:?} is not a voter of {} yet", name,
-                       DescribeGroup(group));
+                       DescribeRaftGroup(group));
     }
   }
   return {};
@@ -147,8 +148,8 @@ void AssessFaultTolerance(SpaceStatus& status, const ClusterView& view) {
   const std::set<NodeId> impaired_nodes = FindImpairedNodes(status);
   AssessDrains(status, map, impaired_nodes);
   std::vector<std::string> weak_groups;
-  for (const GroupId group : map.ListGroups()) {
-    const GroupSummary& summary = GetGroupSummary(status, group);
+  for (const RaftGroupId group : map.ListRaftGroups()) {
+    const RaftGroupSummary& summary = GetRaftGroupSummary(status, group);
     if (summary.leader.empty()) {
       status.survivable_failures = 0;
       continue;
@@ -163,8 +164,9 @@ void AssessFaultTolerance(SpaceStatus& status, const ClusterView& view) {
         CountSurvivableFailures(map, working_voters, summary.quorum.voter_count);
     status.survivable_failures = std::min(status.survivable_failures, failure_count);
     if (failure_count == map.tolerated_failures) continue;
-    weak_groups.push_back(fmt::format("{} has {} voters, of which {} work", DescribeGroup(group),
-                                      summary.quorum.voter_count, working_voters));
+    weak_groups.push_back(fmt::format("{} has {} voters, of which {} work",
+                                      DescribeRaftGroup(group), summary.quorum.voter_count,
+                                      working_voters));
   }
   if (weak_groups.empty()) return;
   status.problems.push_back(fmt::format(

@@ -9,10 +9,11 @@ namespace rostrum {
 // True if the shards may still count replicas that the node's disk error has damaged.
 bool HasUnreportedLoss(const NodeStatus& node);
 
-const GroupSummary& GetGroupSummary(const SpaceStatus& status, GroupId group);
+const RaftGroupSummary& GetRaftGroupSummary(const SpaceStatus& status, RaftGroupId group);
 
 // Fails if a responsive node of the group's placement does not vote, because it has not caught up.
-Status CheckVotersPromoted(const ClusterView& view, GroupId group, const GroupSummary& summary);
+Status CheckVotersPromoted(const ClusterView& view, RaftGroupId group,
+                           const RaftGroupSummary& summary);
 
 // Sets `status.survivable_failures`, and adds a problem for each voter, group and drain that lowers
 // it.

@@ -62,7 +62,7 @@ void AddLimitProblems(SpaceStatus& status, const SpaceSettings& settings) {
                     node_count - kMaxListedNodeCount));
   }
   uint64_t retired_input_bytes = 0;
-  for (const GroupSummary& shard : status.shards)
+  for (const RaftGroupSummary& shard : status.shards)
     retired_input_bytes += shard.usage.retired_input_bytes;
   if (node_count > 0 && retired_input_bytes > 0)
     status.problems.push_back(DescribeRetiredInputs(retired_input_bytes));
@@ -72,7 +72,7 @@ void AddLimitProblems(SpaceStatus& status, const SpaceSettings& settings) {
     status.problems.push_back(fmt::format(
         "{} uses {} of its memory budget of {}, near which it refuses puts; retire versions, or "
         "raise {}",
-        DescribeGroup(static_cast<GroupId>(index)), FormatSize(usage.memory_bytes),
+        DescribeRaftGroup(static_cast<RaftGroupId>(index)), FormatSize(usage.memory_bytes),
         FormatSize(usage.memory_budget_bytes),
         usage.memory_budget_bytes < settings.shard_memory_bytes ? "the memory limit of its voters"
                                                                 : "shard_memory"));

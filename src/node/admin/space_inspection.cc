@@ -11,14 +11,14 @@
 namespace rostrum {
 namespace {
 
-raft::LogPosition GetLastPosition(const NodeInspection& state, GroupId group) {
+raft::LogPosition GetLastPosition(const NodeInspection& state, RaftGroupId group) {
   const auto member = state.members.find(group);
   return member == state.members.end() ? raft::LogPosition{} : member->second.last;
 }
 
 bool IsVoterOfFencedShard(const ClusterMap& map, NodeId node) {
-  return std::ranges::any_of(map.shards, [node](const GroupPlacement& shard) {
-    return shard.founding_state == FoundingState::kFenced &&
+  return std::ranges::any_of(map.shards, [node](const RaftGroupPlacement& shard) {
+    return shard.bootstrap_state == BootstrapState::kFenced &&
            (shard.active_voters.contains(node) || std::ranges::count(shard.voters, node) > 0);
   });
 }
@@ -53,17 +53,17 @@ std::set<NodeId> SpaceInspection::ListNodes() const {
   return nodes;
 }
 
-std::set<GroupId> SpaceInspection::ListGroups(const ClusterMap& map) const {
-  std::set<GroupId> groups;
-  for (const GroupId group : map.ListGroups()) groups.insert(group);
+std::set<RaftGroupId> SpaceInspection::ListRaftGroups(const ClusterMap& map) const {
+  std::set<RaftGroupId> groups;
+  for (const RaftGroupId group : map.ListRaftGroups()) groups.insert(group);
   for (const auto& [node, process] : processes_) {
     for (const auto& [group, member] : process.state.members) groups.insert(group);
   }
   return groups;
 }
 
-std::optional<LostGroup> SpaceInspection::AssessGroup(GroupId group,
-                                                      const ClusterView& view) const {
+std::optional<LostRaftGroup> SpaceInspection::AssessRaftGroup(RaftGroupId group,
+                                                              const ClusterView& view) const {
   std::vector<raft::MemberSummary> members;
   for (const auto& [node, process] : processes_) {
     if (process.state.has_storage_fault) continue;
@@ -74,28 +74,28 @@ std::optional<LostGroup> SpaceInspection::AssessGroup(GroupId group,
   }
   if (raft::CanElectLeader(members, view.settings().tolerated_failures)) return std::nullopt;
 
-  const Process& founder = processes_.at(ChooseFounder(group));
+  const Process& bootstrap_voter = processes_.at(ChooseBootstrapVoter(group));
   std::set<NodeId> voters;
-  if (const auto member = founder.state.members.find(group);
-      member != founder.state.members.end()) {
+  if (const auto member = bootstrap_voter.state.members.find(group);
+      member != bootstrap_voter.state.members.end()) {
     const raft::Configuration& configuration = member->second.configuration;
     for (const raft::MemberId& voter : configuration.voters) voters.insert(voter.node);
     for (const raft::MemberId& voter : configuration.previous_voters) voters.insert(voter.node);
   }
-  if (view.map().HasGroup(group)) {
+  if (view.map().HasRaftGroup(group)) {
     for (const auto& voter : view.map().GetPlacement(group).active_voters)
       voters.insert(voter.first);
   }
   std::erase_if(voters, [this](NodeId voter) {
     return processes_.contains(voter) && !processes_.at(voter).state.has_storage_fault;
   });
-  return LostGroup{group,
-                   {voters.begin(), voters.end()},
-                   founder.name,
-                   ToInteger(GetLastPosition(founder.state, group).index)};
+  return LostRaftGroup{group,
+                       {voters.begin(), voters.end()},
+                       bootstrap_voter.name,
+                       ToInteger(GetLastPosition(bootstrap_voter.state, group).index)};
 }
 
-NodeId SpaceInspection::ChooseFounder(GroupId group) const {
+NodeId SpaceInspection::ChooseBootstrapVoter(RaftGroupId group) const {
   const auto get_rank = [group](const auto& entry) {
     const NodeInspection& state = entry.second.state;
     return std::pair(!state.has_storage_fault, GetLastPosition(state, group));

@@ -19,11 +19,11 @@ class SpaceInspection {
 
   std::set<NodeId> ListNodes() const;
   // Returns the groups of `map`, and those of which a process has a member.
-  std::set<GroupId> ListGroups(const ClusterMap& map) const;
+  std::set<RaftGroupId> ListRaftGroups(const ClusterMap& map) const;
   // Returns no value if the running members of `group` can elect a leader.
-  std::optional<LostGroup> AssessGroup(GroupId group, const ClusterView& view) const;
+  std::optional<LostRaftGroup> AssessRaftGroup(RaftGroupId group, const ClusterView& view) const;
   // Returns the node with the most up-to-date log of `group`, among those that can write.
-  NodeId ChooseFounder(GroupId group) const;
+  NodeId ChooseBootstrapVoter(RaftGroupId group) const;
   NodeId FindNodeWithNewestMap() const;
   RecoveryGeneration GetLastGeneration() const;
   // Fails unless every running process, and every live node of `map`, is a member with `epoch`.

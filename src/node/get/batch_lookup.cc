@@ -36,7 +36,7 @@ Task<std::vector<LookupResult>> LookUpVersions(EventLoop& loop, const ClusterVie
                                                LeaderClient& leaders, std::vector<VersionKey> keys,
                                                std::optional<Epoch> start_epoch,
                                                TimePoint deadline) {
-  std::map<GroupId, ShardLookups> lookups_by_shard;
+  std::map<RaftGroupId, ShardLookups> lookups_by_shard;
   for (size_t index = 0; index < keys.size(); ++index) {
     ShardLookups& lookups = lookups_by_shard[view.map().GetShard(keys[index].name)];
     lookups.request.keys.push_back(std::move(keys[index]));

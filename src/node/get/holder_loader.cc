@@ -11,7 +11,7 @@ std::unique_ptr<HolderLoader::Load> HolderLoader::StartLoad(const VersionRecord&
   std::optional<NodeId> holder;
   for (const ReplicaId& replica : record.replicas) {
     if (!view_.IsResponsive(replica.node)) continue;
-    // On a tie the producer's node, which is listed first and holds the most, is spared.
+    // On a tie the producer's node, which is listed first and holds the most, is not chosen.
     if (!holder || unanswered_counts_[replica.node] <= unanswered_counts_[*holder]) {
       holder = replica.node;
     }

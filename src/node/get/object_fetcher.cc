@@ -116,11 +116,12 @@ Task<> ObjectFetcher::KeepUntilFinished(std::shared_ptr<SharedFetch> fetch) {
   co_await fetch->result.Wait();
 }
 
-Task<> ObjectFetcher::FetchIfPopular(const VersionRecord& record) {
+Task<> ObjectFetcher::FetchIfManyReaders(const VersionRecord& record) {
   if (record.object.size < kMinRelayedBytes) co_return;
   if (!store_.FindCopy(record.object.id)) {
-    const bool is_popular = co_await HasMoreReadersThan(record.object, record.replicas.size());
-    if (!is_popular) co_return;
+    const bool has_many_readers =
+        co_await HasMoreReadersThan(record.object, record.replicas.size());
+    if (!has_many_readers) co_return;
   }
   std::ignore = co_await Fetch(record, CopyPurpose::kRead, loop_.GetTime());
 }
@@ -129,8 +130,9 @@ Task<Result<session::LocateSegmentsRequest::Reply>> ObjectFetcher::LocateSegment
     session::LocateSegmentsRequest request) {
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(request.object));
   if (request.retry_count == 0) {
-    const bool is_popular = co_await HasMoreReadersThan(request.object, request.holders.size());
-    if (!is_popular) co_return session::LocateSegmentsRequest::Reply();
+    const bool has_many_readers =
+        co_await HasMoreReadersThan(request.object, request.holders.size());
+    if (!has_many_readers) co_return session::LocateSegmentsRequest::Reply();
   }
   co_return co_await segment_relay_.LocateSegments(std::move(request));
 }

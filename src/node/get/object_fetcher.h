@@ -39,7 +39,7 @@ class ObjectFetcher {
 
   // For a client that downloads over TCP. If the version has more readers than holders, tries to
   // fetch it, so that the client can use this node's copy and leave the holders to the relays.
-  Task<> FetchIfPopular(const VersionRecord& record);
+  Task<> FetchIfManyReaders(const VersionRecord& record);
 
   // For a client that downloads an object of which this node has no copy.
   Task<Result<session::LocateSegmentsRequest::Reply>> LocateSegments(

@@ -109,7 +109,7 @@ Task<Result<OpenedObject::Data>> ObjectReader::OpenFromHolders(const VersionReco
   if (access == Access::kSelection) co_return LocateHolders(record);
   if (record.object.IsInline()) co_return co_await ReadInline(record, is_first_attempt);
   if (access == Access::kSharedMemory) co_return co_await LoadIntoArena(record);
-  co_await fetcher_.FetchIfPopular(record);
+  co_await fetcher_.FetchIfManyReaders(record);
   co_return LocateHolders(record);
 }
 

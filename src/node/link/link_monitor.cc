@@ -26,7 +26,7 @@ constexpr int kControlTimeoutFactor = 25;
 // Likewise. A link that carries nothing for this long may be cut, and would look slow afterwards.
 constexpr int kSilenceTimeoutFactor = 5;
 
-// Each helper but the last measures a stream from the next one.
+// Each helper but the last measures a flow from the next one.
 std::vector<std::pair<NodeId, NodeId>> ListControlPaths(const std::vector<NodeId>& helpers) {
   std::vector<std::pair<NodeId, NodeId>> paths;
   for (size_t index = 1; index < helpers.size(); ++index)
@@ -50,7 +50,7 @@ LinkMonitor::LinkMonitor(Rpc& rpc, Rpc& probe_rpc, const ClusterView& view,
       handlers_(rpc.dispatcher()) {
   ROSTRUM_CHECK(tunables.Validate().ok());
   handlers_.Register(this, &LinkMonitor::HandlePadding);
-  handlers_.Register(this, &LinkMonitor::HandleMeasureStream);
+  handlers_.Register(this, &LinkMonitor::HandleMeasureFlow);
   handlers_.Register<ExchangeReferenceRateRequest>([this](ExchangeReferenceRateRequest request) {
     RecordPeerRate(request.bytes_per_second);
     return static_cast<uint64_t>(GetReferenceRate());
@@ -83,7 +83,7 @@ Task<> LinkMonitor::WatchTransfers() {
          slow_receive_time + tunables_.poll_interval >= tunables_.late_receive_time &&
          CountTokens() >= 1) ||
         (slow_send_time >= tunables_.late_send_time && CountTokens() >= tunables_.max_token_count);
-    // The rest of an abandoned stream occupies the link, and is not counted.
+    // The rest of an abandoned flow occupies the link, and is not counted.
     if (!loop_.HasPassed(padding_time_ + 2 * tunables_.measurement_time)) continue;
     if ((!tests_rate && late_time < tunables_.late_receive_time) || helpers_.empty() ||
         !view_.AllowsDegradation()) {
@@ -140,7 +140,7 @@ std::vector<NodeId> LinkMonitor::SelectHelpers(uint64_t seed) const {
   const ClusterMap& map = view_.map();
   const NodeEntry* local_entry = map.FindNode(view_.local_node());
   if (local_entry == nullptr) return {};
-  // A stream within one address crosses no link.
+  // A flow within one address crosses no link.
   const auto is_usable = [&](NodeId node) {
     return view_.IsResponsive(node) && !view_.IsDegraded(node) &&
            map.FindNode(node)->contact.endpoint.address != local_entry->contact.endpoint.address;
@@ -188,11 +188,11 @@ Task<> LinkMonitor::RunSelfTest(bool tests_rate) {
   const Future<bool> loses_packets(loop_);
   TaskGroup pings;
   pings.Spawn(ResolveFuture(DetectPacketLoss(), loses_packets));
-  std::list<ProbeStream> streams;
+  std::list<ProbeFlow> flows;
   std::optional<Measurement> evidence;
-  if (tests_rate) evidence = co_await TestRate(streams);
+  if (tests_rate) evidence = co_await TestRate(flows);
   if (!evidence) {
-    streams.clear();
+    flows.clear();
     co_await loses_packets.Wait();
     // A loss is rare on a healthy link, so its confirmation may borrow tokens.
     if (!loses_packets.GetValue() || -CountTokens() >= tunables_.max_token_count) co_return;
@@ -204,30 +204,28 @@ Task<> LinkMonitor::RunSelfTest(bool tests_rate) {
                                    static_cast<uint64_t>(evidence->helper_bytes_per_second)};
   Log(LogLevel::kWarning,
       "this node is degraded: its link {}carries {} per second, and that of another node {}",
-      streams.empty() ? "loses or delays packets and " : "",
-      FormatSize(notice.link_bytes_per_second), FormatSize(notice.peer_link_bytes_per_second));
+      flows.empty() ? "loses or delays packets and " : "", FormatSize(notice.link_bytes_per_second),
+      FormatSize(notice.peer_link_bytes_per_second));
   rpc_.Send(view_.local_node(), notice);
-  if (!streams.empty()) co_await CheckPacketSize(streams, start_bytes);
-  streams.clear();
+  if (!flows.empty()) co_await CheckPacketSize(flows, start_bytes);
+  flows.clear();
   co_await AwaitRecovery(evidence->helper_bytes_per_second);
   Log(LogLevel::kInfo, "this node's link is no longer degraded");
   rpc_.Send(view_.local_node(), LinkConditionNotice());
 }
 
-// Most tests end in the first stage, in which no helper's stream competes for the sources.
-Task<std::optional<LinkMonitor::Measurement>> LinkMonitor::TestRate(
-    std::list<ProbeStream>& streams) {
+// Most tests end in the first stage, in which no helper's flow competes for the sources.
+Task<std::optional<LinkMonitor::Measurement>> LinkMonitor::TestRate(std::list<ProbeFlow>& flows) {
   const std::vector<NodeId> helpers = RotateHelpers();
   const double reference_rate = GetReferenceRate();
   const double share = tunables_.degraded_rate_share;
   TakeToken();
-  auto screening =
-      MeasureLink(streams, helpers, {}, tunables_.screening_time, reference_rate, share);
+  auto screening = MeasureLink(flows, helpers, {}, tunables_.screening_time, reference_rate, share);
   Measurement result = co_await screening;
   if (result.has_reached_rate) co_return std::nullopt;
 
   TakeToken();
-  result = co_await CompareWithHelpers(streams, helpers, reference_rate, share);
+  result = co_await CompareWithHelpers(flows, helpers, reference_rate, share);
   if (result.IsBelowShare(share)) co_return result;
   if (result.helper_bytes_per_second > 0) {
     max_reference_rate_ = 2 * std::max(result.bytes_per_second, result.helper_bytes_per_second);
@@ -236,16 +234,16 @@ Task<std::optional<LinkMonitor::Measurement>> LinkMonitor::TestRate(
   co_return std::nullopt;
 }
 
-// A full link loses packets too, so this opens no stream, and requires a low rate. The second pings
+// A full link loses packets too, so this opens no flow, and requires a low rate. The second pings
 // follow a helper's reply, so one outage does not explain both.
 Task<std::optional<LinkMonitor::Measurement>> LinkMonitor::ConfirmPacketLoss() {
   const TimePoint start_time = loop_.GetTime();
   const LinkBytes start_bytes = CountLinkBytes();
   TakeToken();
-  std::list<ProbeStream> streams;
+  std::list<ProbeFlow> flows;
   const double share = tunables_.healthy_rate_share;
-  auto measurement = MeasureLink(streams, {}, ListControlPaths(helpers_),
-                                 tunables_.measurement_time, GetReferenceRate() / share, share);
+  auto measurement = MeasureLink(flows, {}, ListControlPaths(helpers_), tunables_.measurement_time,
+                                 GetReferenceRate() / share, share);
   Measurement result = co_await measurement;
   if (result.helper_bytes_per_second == 0) co_return std::nullopt;
   const bool loses_packets = co_await DetectPacketLoss();
@@ -276,14 +274,13 @@ Task<bool> LinkMonitor::HasLatePing(NodeId helper) {
   co_return false;
 }
 
-// A lossy or congested link delivers part of some stream, and a cut one no empty reply. The streams
+// A lossy or congested link delivers part of some flow, and a cut one no empty reply. The flows
 // of the second stage wait behind the dropped packets of the first.
-Task<> LinkMonitor::CheckPacketSize(const std::list<ProbeStream>& streams, uint64_t start_bytes) {
+Task<> LinkMonitor::CheckPacketSize(const std::list<ProbeFlow>& flows, uint64_t start_bytes) {
   const auto has_only_small_replies = [&] {
     return transfers_.downlink->GetLoad().total_bytes - start_bytes < kMaxInlineBytes &&
-           std::ranges::count_if(streams, &ProbeStream::has_answered) >=
-               std::ssize(streams) / 2 + 1 &&
-           std::ranges::count(streams, 0, &ProbeStream::received_bytes) == std::ssize(streams);
+           std::ranges::count_if(flows, &ProbeFlow::has_answered) >= std::ssize(flows) / 2 + 1 &&
+           std::ranges::count(flows, 0, &ProbeFlow::received_bytes) == std::ssize(flows);
   };
   if (!has_only_small_replies()) co_return;
   co_await Sleep(loop_, tunables_.measurement_time);
@@ -302,16 +299,16 @@ Task<> LinkMonitor::AwaitRecovery(double former_helper_rate) {
       pass_count = 0;
       continue;
     }
-    // One stream comes first, because several together can fill a lossy link.
+    // One flow comes first, because several together can fill a lossy link.
     const std::vector<NodeId> helpers = RotateHelpers();
-    std::list<ProbeStream> streams;
-    auto lone_stream = MeasureLink(streams, {helpers.front()}, {}, tunables_.measurement_time,
+    std::list<ProbeFlow> flows;
+    auto single_flow = MeasureLink(flows, {helpers.front()}, {}, tunables_.measurement_time,
                                    former_helper_rate, tunables_.healthy_rate_share);
-    Measurement result = co_await lone_stream;
-    // Every link may have become slower or busier since the degradation. The first stream
+    Measurement result = co_await single_flow;
+    // Every link may have become slower or busier since the degradation. The first flow
     // continues, because its rest would occupy the link without being counted.
     if (!result.has_reached_rate)
-      result = co_await CompareWithHelpers(streams, helpers, former_helper_rate, kEqualRateShare);
+      result = co_await CompareWithHelpers(flows, helpers, former_helper_rate, kEqualRateShare);
     if (result.IsBelowShare(kEqualRateShare)) {
       pass_count = 0;
     } else if (result.has_reached_rate || result.helper_bytes_per_second > 0) {
@@ -327,27 +324,27 @@ std::vector<NodeId> LinkMonitor::RotateHelpers() const {
   return helpers;
 }
 
-Task<LinkMonitor::Measurement> LinkMonitor::CompareWithHelpers(std::list<ProbeStream>& streams,
+Task<LinkMonitor::Measurement> LinkMonitor::CompareWithHelpers(std::list<ProbeFlow>& flows,
                                                                const std::vector<NodeId>& helpers,
                                                                double reference_rate,
                                                                double rate_share) {
-  return MeasureLink(streams, {helpers.begin() + 1, helpers.end()}, ListControlPaths(helpers),
+  return MeasureLink(flows, {helpers.begin() + 1, helpers.end()}, ListControlPaths(helpers),
                      tunables_.measurement_time, reference_rate, rate_share);
 }
 
-Task<LinkMonitor::Measurement> LinkMonitor::MeasureLink(std::list<ProbeStream>& streams,
+Task<LinkMonitor::Measurement> LinkMonitor::MeasureLink(std::list<ProbeFlow>& flows,
                                                         std::vector<NodeId> sources,
                                                         ControlPaths controls, Duration duration,
                                                         double reference_rate, double rate_share) {
   const TimePoint start_time = loop_.GetTime();
   const LinkBytes start_bytes = CountLinkBytes();
   const double passing_rate = rate_share * reference_rate;
-  // A stream must last as long as the measurement, or its end would pass for a slow link.
+  // A flow must last as long as the measurement, or its end would pass for a slow link.
   const Duration max_duration = (controls.empty() ? 1 : kControlTimeoutFactor) * duration;
   for (const NodeId source : sources) {
-    streams.emplace_back(probe_rpc_, source,
-                         static_cast<uint64_t>(passing_rate * ToSeconds(max_duration)),
-                         std::bind_front(&LinkMonitor::RecordReceivedPadding, this));
+    flows.emplace_back(probe_rpc_, source,
+                       static_cast<uint64_t>(passing_rate * ToSeconds(max_duration)),
+                       std::bind_front(&LinkMonitor::RecordReceivedPadding, this));
   }
   Measurement result;
   TaskGroup control_calls;
@@ -356,7 +353,7 @@ Task<LinkMonitor::Measurement> LinkMonitor::MeasureLink(std::list<ProbeStream>& 
     control_calls.Spawn(
         MeasureControlPath(helper, {source, control_bytes}, result.helper_bytes_per_second));
   }
-  // While this loop is stalled or busy, the streams are not limited by the link.
+  // While this loop is stalled or busy, the flows are not limited by the link.
   double previous_byte_count = 0;
   TimePoint progress_time = start_time;
   for (Duration running_time{};;) {
@@ -380,7 +377,7 @@ Task<LinkMonitor::Measurement> LinkMonitor::MeasureLink(std::list<ProbeStream>& 
   }
 }
 
-Task<> LinkMonitor::MeasureControlPath(NodeId helper, MeasureStreamRequest request,
+Task<> LinkMonitor::MeasureControlPath(NodeId helper, MeasureFlowRequest request,
                                        double& max_rate) {
   const Result<uint64_t> rate = co_await rpc_.Call(helper, request, kNoDeadline);
   if (rate.ok()) max_rate = std::max(max_rate, static_cast<double>(*rate));
@@ -408,13 +405,13 @@ Result<Bytes> LinkMonitor::HandlePadding(PaddingRequest request) {
   return Bytes(request.byte_count);
 }
 
-Task<Result<uint64_t>> LinkMonitor::HandleMeasureStream(MeasureStreamRequest request) {
+Task<Result<uint64_t>> LinkMonitor::HandleMeasureFlow(MeasureFlowRequest request) {
   const TimePoint start_time = loop_.GetTime();
-  ProbeStream stream(probe_rpc_, request.source, request.max_bytes,
-                     std::bind_front(&LinkMonitor::RecordReceivedPadding, this));
-  co_await stream.WaitForEnd(start_time + tunables_.measurement_time);
+  ProbeFlow flow(probe_rpc_, request.source, request.max_bytes,
+                 std::bind_front(&LinkMonitor::RecordReceivedPadding, this));
+  co_await flow.WaitForEnd(start_time + tunables_.measurement_time);
   const Duration elapsed_time = std::max(loop_.GetTime() - start_time, kLinkSampleInterval);
-  co_return static_cast<uint64_t>(static_cast<double>(stream.received_bytes()) /
+  co_return static_cast<uint64_t>(static_cast<double>(flow.received_bytes()) /
                                   ToSeconds(elapsed_time));
 }
 

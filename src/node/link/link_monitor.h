@@ -9,7 +9,7 @@
 
 #include "cluster/cluster_view.h"
 #include "node/link/link_tunables.h"
-#include "node/link/probe_stream.h"
+#include "node/link/probe_flow.h"
 #include "transfer/chunk_fetcher.h"
 
 namespace rostrum {
@@ -22,8 +22,8 @@ struct ExchangeReferenceRateRequest {
   uint64_t bytes_per_second = 0;
 };
 
-// Returns the bytes per second at which the receiver gets a ProbeStream from `source`.
-struct MeasureStreamRequest {
+// Returns the bytes per second at which the receiver gets a ProbeFlow from `source`.
+struct MeasureFlowRequest {
   static constexpr MessageType kType{Plane::kData, "MeasureStream"};
   using Reply = uint64_t;
 
@@ -32,7 +32,7 @@ struct MeasureStreamRequest {
 };
 
 // Finds out whether the local node's link is much slower than others. Slow transfers only start a
-// self-test: the node requests further streams from three *helpers*, and is degraded if its link
+// self-test: the node requests further flows from three *helpers*, and is degraded if its link
 // still carries a fraction of what the helpers get from the same sources at the same time. It runs
 // on the data plane's loop. See docs/membership.md.
 class LinkMonitor {
@@ -69,7 +69,7 @@ class LinkMonitor {
     }
   };
 
-  // The node that measures a stream, and the stream's source.
+  // The node that measures a flow, and the flow's source.
   using ControlPaths = std::vector<std::pair<NodeId, NodeId>>;
 
   Task<> WatchTransfers();
@@ -86,32 +86,32 @@ class LinkMonitor {
 
   Task<> RunSelfTest(bool tests_rate);
   // These return the evidence if the link is degraded.
-  Task<std::optional<Measurement>> TestRate(std::list<ProbeStream>& streams);
+  Task<std::optional<Measurement>> TestRate(std::list<ProbeFlow>& flows);
   Task<std::optional<Measurement>> ConfirmPacketLoss();
   // Returns whether a ping to each helper is late.
   Task<bool> DetectPacketLoss();
   Task<bool> HasLatePing(NodeId helper);
-  Task<> CheckPacketSize(const std::list<ProbeStream>& streams, uint64_t start_bytes);
+  Task<> CheckPacketSize(const std::list<ProbeFlow>& flows, uint64_t start_bytes);
   Task<> AwaitRecovery(double former_helper_rate);
   // Returns the helpers, beginning with a random one.
   std::vector<NodeId> RotateHelpers() const;
   // MeasureLink from all `helpers` but the first, each of which also sends to the previous one.
-  Task<Measurement> CompareWithHelpers(std::list<ProbeStream>& streams,
+  Task<Measurement> CompareWithHelpers(std::list<ProbeFlow>& flows,
                                        const std::vector<NodeId>& helpers, double reference_rate,
                                        double rate_share);
 
-  // Adds a stream from each source to `streams`. Returns as soon as the link has carried
+  // Adds a flow from each source to `flows`. Returns as soon as the link has carried
   // `rate_share` of `reference_rate`. Otherwise it runs for `duration`, and until a helper has
   // shown that the link is below that share, or all have replied.
-  Task<Measurement> MeasureLink(std::list<ProbeStream>& streams, std::vector<NodeId> sources,
+  Task<Measurement> MeasureLink(std::list<ProbeFlow>& flows, std::vector<NodeId> sources,
                                 ControlPaths controls, Duration duration, double reference_rate,
                                 double rate_share);
-  Task<> MeasureControlPath(NodeId helper, MeasureStreamRequest request, double& max_rate);
+  Task<> MeasureControlPath(NodeId helper, MeasureFlowRequest request, double& max_rate);
   LinkBytes CountLinkBytes() const;
   void RecordReceivedPadding(uint64_t byte_count);
 
   Result<Bytes> HandlePadding(PaddingRequest request);
-  Task<Result<uint64_t>> HandleMeasureStream(MeasureStreamRequest request);
+  Task<Result<uint64_t>> HandleMeasureFlow(MeasureFlowRequest request);
 
   Rpc& rpc_;
   Rpc& probe_rpc_;

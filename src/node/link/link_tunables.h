@@ -17,7 +17,7 @@ struct LinkTunables {
   double healthy_rate_share = 0.5;
   Duration ping_timeout = std::chrono::milliseconds(150);  // TCP retransmits after 200 ms.
   uint32_t ping_count = 24;
-  // One stream of replies cannot demonstrate more.
+  // One flow of replies cannot demonstrate more.
   double max_reference_bytes_per_second = 1e9;
 
   Duration poll_interval = std::chrono::milliseconds(50);  // Ten times as long on an idle link.

@@ -300,7 +300,7 @@ void PutCopies::DecideHedge(TargetList::iterator hedge, const PutAction& action)
   if (is_accepted) return hedge->SetMode(TargetMode::kRunning);
 
   if (hedge->has_reservation()) {
-    services_.rates.unpaid_trial_bytes +=
+    services_.rates.excess_trial_bytes +=
         std::max<uint64_t>(hedge->received_bytes(), object_.chunk_size);
   }
   DelayNextTrial(slow_target);

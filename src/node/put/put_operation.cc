@@ -142,7 +142,7 @@ Task<Status> PutOperation::AttemptQuotaCharge(TimePoint deadline) {
   const auto max_bytes = services_.view.map().GetStream(header_.name).options.max_bytes;
   // A version that is regenerated already counts as live.
   if (!max_bytes || header_.regenerated_object) co_return Status();
-  // The ledger renews a charge without a check, so a lowered quota needs a new one.
+  // The quota table renews a charge without a check, so a lowered quota needs a new one.
   if (!quota_charge_ || quota_charge_->max_bytes() > max_bytes)
     quota_charge_.emplace(services_, header_.name, header_.size);
   co_return co_await quota_charge_->Acquire(deadline);

@@ -12,7 +12,7 @@ using Kind = PutAction::Kind;
 // Congestion at this node delays every target, and more hedges would make it worse.
 constexpr size_t kMaxHedgeCount = 2;
 // A node may owe the bytes of this many rejected trials.
-constexpr uint64_t kMaxUnpaidTrialCount = 1;
+constexpr uint64_t kMaxExcessTrialCount = 1;
 // A redundant target continues if the others lack this many times its missing bytes.
 constexpr uint64_t kMinLeadFactor = 4;
 
@@ -88,7 +88,7 @@ class PutPlanner {
     return static_cast<double>(GetMissingBytes(target)) / target.estimate.max_rate;
   }
 
-  bool IsMuchSooner(double hedge_seconds, const TargetState& target) const {
+  bool IsMuchEarlier(double hedge_seconds, const TargetState& target) const {
     return tunables_.min_speedup * hedge_seconds + ToSeconds(tunables_.min_gain) <
            GetRemainingSeconds(target);
   }
@@ -116,7 +116,7 @@ class PutPlanner {
     const double reference_rate = rates_.reference_rate;
     const double link_rate =
         std::max(target.estimate.max_receiver_rate, target.estimate.max_sender_rate);
-    if (reference_rate > 0 && IsMuchSooner(size / reference_rate, target) &&
+    if (reference_rate > 0 && IsMuchEarlier(size / reference_rate, target) &&
         !IsQueued(target, link_rate, reference_rate)) {
       return true;
     }
@@ -124,7 +124,7 @@ class PutPlanner {
     const double pending_bytes = size * (target.estimate.sender_transfer_count + 1);
     const double max_seconds = ToSeconds(tunables_.max_unconfirmed_time);
     return !rates_.IsConfirmed(now_) && pending_bytes / link_rate > max_seconds &&
-           IsMuchSooner(max_seconds, target);
+           IsMuchEarlier(max_seconds, target);
   }
 
   void RemoveFailedTargets() {
@@ -132,10 +132,10 @@ class PutPlanner {
       if (target.phase == TargetPhase::kClaimed) continue;
       ExpireAt(target.due_time);
       // Most suspicions of a busy node are refuted, so it keeps its chunks for a while.
-      const bool is_worth_keeping = !state_.is_inline && target.node != state_.entry_node &&
-                                    (target.is_for_consumer || target.received_bytes > 0);
+      const bool should_keep = !state_.is_inline && target.node != state_.entry_node &&
+                               (target.is_for_consumer || target.received_bytes > 0);
       if (target.phase == TargetPhase::kFailed ||
-          (target.IsSuspect() && !(is_worth_keeping && ExpireAt(target.suspicion_end_time)))) {
+          (target.IsSuspect() && !(should_keep && ExpireAt(target.suspicion_end_time)))) {
         AddAction(Kind::kRemoveTarget, target.node);
       }
     }
@@ -164,16 +164,16 @@ class PutPlanner {
     const double rate = has_ended ? static_cast<double>(GetTrialBytes()) /
                                         ToSeconds(std::max(*hedge.trial_time, Duration(1)))
                                   : hedge.estimate.max_rate;
-    const bool is_sooner =
-        IsMuchSooner(static_cast<double>(GetMissingBytes(hedge)) / rate, slow_target);
-    if (!has_ended && is_sooner) return;
+    const bool is_earlier =
+        IsMuchEarlier(static_cast<double>(GetMissingBytes(hedge)) / rate, slow_target);
+    if (!has_ended && is_earlier) return;
 
     const double sender_rate = rate + slow_target.estimate.mean_rate;
     const double highest_rate = std::max(sender_rate, rates_.reference_rate);
     // The trial has shared this node's link with the other puts, so only the receiver's is in
     // doubt.
     const bool is_accepted =
-        is_sooner && !IsQueued(slow_target, slow_target.estimate.max_receiver_rate, highest_rate);
+        is_earlier && !IsQueued(slow_target, slow_target.estimate.max_receiver_rate, highest_rate);
     // If even a hedge is slow, this node's link is, and a higher reference rate is out of date. A
     // hedge on a busy node, or from another source, says nothing about that.
     std::optional<double> shown_rate;
@@ -183,7 +183,7 @@ class PutPlanner {
       // One delay can dominate a short trial, which must not make a slow link look full.
       const bool is_short = has_ended && *hedge.trial_time < tunables_.min_measurement_time;
       const double lowest_rate = std::max(sender_rate, is_short ? rates_.reference_rate / 2 : 0);
-      shown_rate = is_sooner || !state_.local_domain ? highest_rate : lowest_rate;
+      shown_rate = is_earlier || !state_.local_domain ? highest_rate : lowest_rate;
     }
     AddAction(is_accepted ? Kind::kAcceptHedge : Kind::kRejectHedge, hedge.node, shown_rate);
   }
@@ -252,10 +252,11 @@ class PutPlanner {
     const TargetState* entry = FindTarget(state_.entry_node);
     if (entry == nullptr || entry->phase != TargetPhase::kReceiving || !state_.may_restart_upload)
       return;
-    const bool is_cheap = static_cast<double>(entry->received_bytes) <=
-                          tunables_.max_restart_share * static_cast<double>(state_.size);
-    if (is_cheap && rates_.GetSlowEntryNode(now_).value_or(entry->node) == entry->node &&
-        IsLate(*entry)) {
+    const bool has_low_restart_cost =
+        static_cast<double>(entry->received_bytes) <=
+        tunables_.max_restart_share * static_cast<double>(state_.size);
+    if (has_low_restart_cost &&
+        rates_.GetSlowEntryNode(now_).value_or(entry->node) == entry->node && IsLate(*entry)) {
       AddAction(Kind::kRestartUpload, entry->node);
     }
   }
@@ -266,7 +267,7 @@ class PutPlanner {
         !MayAddTarget()) {
       return;
     }
-    const bool has_budget = rates_.unpaid_trial_bytes <= kMaxUnpaidTrialCount * GetTrialBytes();
+    const bool has_budget = rates_.excess_trial_bytes <= kMaxExcessTrialCount * GetTrialBytes();
     for (const TargetState& target : state_.targets) {
       // The client is the only source of the entry node.
       if (target.phase != TargetPhase::kReceiving || !target.IsActive(now_) ||

@@ -24,7 +24,7 @@ struct PutRates {
   double reference_rate = 0;
   TimePoint confirmation_end_time = TimePoint::min();
   uint32_t trial_count = 0;         // Running now.
-  uint64_t unpaid_trial_bytes = 0;  // Of rejected trials, beyond `max_rejected_share`.
+  uint64_t excess_trial_bytes = 0;  // Of rejected trials, beyond `max_rejected_share`.
   uint32_t transfer_count = 0;      // The targets that have not claimed their copy yet.
   uint64_t sent_bytes = 0;          // To all targets, since the process started.
   uint64_t hedged_bytes = 0;        // Received by hedges, likewise.
@@ -48,9 +48,9 @@ struct PutRates {
     confirmation_end_time = now + tunables.confirmation_lifetime;
   }
   // Call it as targets receive bytes, so that a put that waits regains a budget.
-  void PayForTrials(uint64_t byte_count) {
+  void RefillTrialBudget(uint64_t byte_count) {
     const double allowance = tunables.max_rejected_share * static_cast<double>(byte_count);
-    unpaid_trial_bytes = SubtractSaturating(unpaid_trial_bytes, static_cast<uint64_t>(allowance));
+    excess_trial_bytes = SubtractSaturating(excess_trial_bytes, static_cast<uint64_t>(allowance));
   }
 };
 

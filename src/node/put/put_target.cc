@@ -161,7 +161,7 @@ void PutTarget::RecordProgress(const ReplicaProgress& progress) {
   const uint64_t new_bytes = SubtractSaturating(progress.received_bytes, state_.received_bytes);
   state_.received_bytes += new_bytes;
   if (is_hedge_) rates.hedged_bytes += new_bytes;
-  if (state_.mode == TargetMode::kRunning) rates.PayForTrials(new_bytes);
+  if (state_.mode == TargetMode::kRunning) rates.RefillTrialBudget(new_bytes);
   if (state_.source == services_.view.local_node()) {
     rates.sent_bytes += new_bytes;
     put_.sent_bytes += new_bytes;

@@ -7,7 +7,7 @@
 
 namespace rostrum {
 
-// One put's entry in the QuotaLedger of its stream. Destroying it releases the entry.
+// One put's entry in the QuotaTable of its stream. Destroying it releases the entry.
 class QuotaCharge {
  public:
   QuotaCharge(PutServices& services, const std::string& name, uint64_t size);
@@ -15,8 +15,8 @@ class QuotaCharge {
   QuotaCharge& operator=(const QuotaCharge&) = delete;
   ~QuotaCharge();
 
-  // Fails as ChargeQuotaRequest does. Call it again before the commit, because the ledger drops a
-  // charge at its expiry and when its leader changes.
+  // Fails as ChargeQuotaRequest does. Call it again before the commit, because the quota table
+  // drops a charge at its expiry and when its leader changes.
   Task<Status> Acquire(TimePoint deadline);
   // The stream's quota when this instance was created.
   std::optional<uint64_t> max_bytes() const { return max_bytes_; }

@@ -69,7 +69,7 @@ Task<Status> ReplicaFlusher::AttemptFlush(bool is_last_attempt) {
   const ScopeExit end_flush([this] {
     store_.SetDiskLimitEnforced(--flush_count_ == 0);
     store_.SetCompactionReserve(0);
-    has_ample_space_ = false;
+    has_sufficient_space_ = false;
   });
   Status failure;
   std::vector<Entry> entries;
@@ -85,7 +85,7 @@ Task<Status> ReplicaFlusher::AttemptFlush(bool is_last_attempt) {
       progressed_.NotifyAll();
     });
     is_short = co_await IsShortOfSpace();
-    has_ample_space_ = !is_short;
+    has_sufficient_space_ = !is_short;
     progressed_.NotifyAll();
     entries = co_await ListEntries();
     if (is_short) {
@@ -178,7 +178,7 @@ Task<Status> ReplicaFlusher::SyncReplica(ObjectId object, Status& failure) {
         replica->claim.condition != CopyCondition::kUnreadable) {
       // A full disk must not hide an error that a later attempt may not have.
       if (failure.ok() || status.code() != ErrorCode::kBackpressure) failure = status;
-      has_ample_space_ = false;
+      has_sufficient_space_ = false;
     }
   }
   co_return Status();
@@ -321,12 +321,12 @@ Task<Result<std::vector<ObjectId>>> ReplicaFlusher::HandleListSavedCopies(
   // A signal for all nodes reaches some a little later. Only a sender's first batch waits for it.
   if (flush_count_ == 0 && request.is_first_batch) co_await progressed_.Wait(deadline);
   while (request.criterion != SaveCriterion::kPlanned && first_pass_count_ > 0 &&
-         (requires_sync || !has_ample_space_)) {
+         (requires_sync || !has_sufficient_space_)) {
     if (loop_.HasPassed(deadline))
       co_return Status(ErrorCode::kBackpressure, "the node is flushing its first replicas");
     co_await progressed_.Wait(deadline);
   }
-  const bool will_save_all = has_ample_space_ && store_.GetUsage().disk_error.empty();
+  const bool will_save_all = has_sufficient_space_ && store_.GetUsage().disk_error.empty();
   const auto is_unsaved = [&](ObjectId object) {
     const HeldReplica* replica = claims_.Find(object);
     if (replica == nullptr || replica->claim.condition != CopyCondition::kIntact) return true;

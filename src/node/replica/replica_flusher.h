@@ -86,7 +86,7 @@ class ReplicaFlusher {
   size_t flush_count_ = 0;
   size_t first_pass_count_ = 0;  // The flushes that have not finished their first replicas.
   size_t evicted_count_ = 0;     // The replicas that ReplaceRedundantReplicas has deleted.
-  bool has_ample_space_ = false;
+  bool has_sufficient_space_ = false;
   Notifier progressed_{loop_};
   SavedCopyChecker checker_{loop_, store_, view_.settings().failure_timeout};
   TimePoint

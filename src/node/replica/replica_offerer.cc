@@ -8,7 +8,7 @@ namespace rostrum {
 
 Future<bool> ReplicaOfferer::Offer(const HeldReplica& replica, std::optional<ReplicaId> replaces) {
   const ObjectDescriptor& object = replica.copy->GetDescriptor();
-  const GroupId shard = view_.map().GetShard(object.name);
+  const RaftGroupId shard = view_.map().GetShard(object.name);
   Future<bool> is_listed(loop_);
   const auto [queue, is_new] = queues_.try_emplace(shard);
   queue->second.push_back({{object.id, replica.copy->GetChecksum().value(), replica.claim, replaces,
@@ -18,7 +18,7 @@ Future<bool> ReplicaOfferer::Offer(const HeldReplica& replica, std::optional<Rep
   return is_listed;
 }
 
-Task<> ReplicaOfferer::SendOffers(GroupId shard) {
+Task<> ReplicaOfferer::SendOffers(RaftGroupId shard) {
   co_await Sleep(loop_, Duration::zero());  // Lets the caller queue the rest of its batch.
   std::deque<QueuedOffer>& queue = queues_.at(shard);
   while (true) {
@@ -47,7 +47,7 @@ Task<> ReplicaOfferer::SendOffers(GroupId shard) {
 }
 
 // The disk does not record which versions rely on their lineage.
-Task<> ReplicaOfferer::ChargeMissingReplicas(GroupId shard, std::vector<QueuedOffer> batch) {
+Task<> ReplicaOfferer::ChargeMissingReplicas(RaftGroupId shard, std::vector<QueuedOffer> batch) {
   CountMissingReplicasRequest request{.shard = shard};
   for (const QueuedOffer& queued_offer : batch) {
     const HeldReplica* replica = claims_.Find(queued_offer.offer.object);
@@ -113,7 +113,7 @@ bool ReplicaOfferer::KeepsUnknownCopy(const HeldReplica& replica) const {
 
 Task<> ReplicaOfferer::AwaitDiscard() {
   while (!unknown_objects_.empty()) {
-    if (std::ranges::any_of(view_.map().shards, &GroupPlacement::keeps_unknown_copies)) {
+    if (std::ranges::any_of(view_.map().shards, &RaftGroupPlacement::keeps_unknown_copies)) {
       co_await view_.WaitForChange();
       continue;
     }

@@ -36,8 +36,8 @@ class ReplicaOfferer {
     Future<bool> is_listed;
   };
 
-  Task<> SendOffers(GroupId shard);
-  Task<> ChargeMissingReplicas(GroupId shard, std::vector<QueuedOffer> batch);
+  Task<> SendOffers(RaftGroupId shard);
+  Task<> ChargeMissingReplicas(RaftGroupId shard, std::vector<QueuedOffer> batch);
   std::vector<QueuedOffer> TakeBatch(std::deque<QueuedOffer>& queue);
   void ApplyDecision(const QueuedOffer& queued_offer, std::optional<Version> version);
   bool KeepsUnknownCopy(const HeldReplica& replica) const;
@@ -48,9 +48,9 @@ class ReplicaOfferer {
   LeaderClient& leaders_;
   Store& store_;
   ReplicaClaims& claims_;
-  std::map<GroupId, std::deque<QueuedOffer>> queues_;  // Each has one SendOffers task.
+  std::map<RaftGroupId, std::deque<QueuedOffer>> queues_;  // Each has one SendOffers task.
   // Since when each shard has failed every request. Empty if it is lost.
-  std::map<GroupId, std::optional<TimePoint>> failure_times_;
+  std::map<RaftGroupId, std::optional<TimePoint>> failure_times_;
   std::set<ObjectId> unknown_objects_;
   TaskGroup discard_task_;
   TaskGroup tasks_;

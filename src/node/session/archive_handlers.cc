@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kMinHoldTime = std::chrono::milliseconds(100);
 constexpr Duration kMinPollTimeout = std::chrono::seconds(2);
 
-Status CheckShard(const ClusterMap& map, GroupId shard) {
+Status CheckShard(const ClusterMap& map, RaftGroupId shard) {
   if (ToInteger(shard) < map.shards.size()) return {};
   return MakeError(ErrorCode::kInvalidArgument, "the space has no shard {}", ToInteger(shard));
 }
@@ -126,7 +126,7 @@ Task<Status> ArchiveHandlers::AttemptCut(const session::TakeCutRequest& request,
 
 template <typename Request, typename Reply>
 Task<Result<Reply>> ArchiveHandlers::RelayToShard(Request request) {
-  const GroupId shard = request.shard_request.shard;
+  const RaftGroupId shard = request.shard_request.shard;
   ROSTRUM_CO_RETURN_IF_ERROR(CheckShard(context_.view.map(), shard));
   co_return co_await context_.leaders.Call(shard, request.shard_request,
                                            context_.loop.MakeDeadline(request.timeout));

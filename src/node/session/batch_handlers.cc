@@ -82,7 +82,7 @@ Task<bool> BatchHandlers::FetchInlineObjects(std::vector<size_t> indexes, Batch&
     const VersionRecord& record = batch.lookups[index].record;
     reads.push_back({.object = record.object.id,
                      .object_checksum = record.checksum,
-                     .selection = {.run_size = record.object.size},
+                     .selection = {.span_size = record.object.size},
                      .end = record.object.size,
                      .holders = fetcher.ListSources(record)});
   }
@@ -124,19 +124,19 @@ Task<bool> BatchHandlers::OpenObject(VersionRecord record, Entry& entry, TimePoi
   co_return object.ok();
 }
 
-Task<Result<std::map<GroupId, ShardClock>>> BatchHandlers::BeginScan(
+Task<Result<std::map<RaftGroupId, ShardClock>>> BatchHandlers::BeginScan(
     session::BeginScanRequest request) {
   const TimePoint deadline = context_.loop.MakeDeadline(request.timeout);
-  std::vector<GroupId> shards;
+  std::vector<RaftGroupId> shards;
   std::vector<Task<Result<ShardClock>>> calls;
   for (uint32_t index = 0; index < context_.view.map().shards.size(); ++index) {
-    const ReadClockRequest read{GroupId{index}};
+    const ReadClockRequest read{RaftGroupId{index}};
     if (!context_.view.map().CanMatch(request.pattern, read.shard)) continue;
     shards.push_back(read.shard);
     calls.push_back(context_.leaders.Call(read.shard, read, deadline));
   }
   const std::vector<Result<ShardClock>> replies = co_await RunAll(context_.loop, std::move(calls));
-  std::map<GroupId, ShardClock> clocks;
+  std::map<RaftGroupId, ShardClock> clocks;
   for (size_t index = 0; index < shards.size(); ++index) {
     ROSTRUM_CO_RETURN_IF_ERROR(replies[index]);
     clocks[shards[index]] = *replies[index];

@@ -31,7 +31,7 @@ class BatchHandlers {
   // Opens one object as a get does, through changes of its holders.
   Task<bool> OpenObject(VersionRecord record, Entry& entry, TimePoint deadline);
 
-  Task<Result<std::map<GroupId, ShardClock>>> BeginScan(session::BeginScanRequest request);
+  Task<Result<std::map<RaftGroupId, ShardClock>>> BeginScan(session::BeginScanRequest request);
   Task<Result<RetireMatchingRequest::Reply>> RetireMatching(session::RetireMatchingRequest request);
 
   SessionContext& context_;

@@ -57,9 +57,9 @@ std::vector<Task<std::vector<size_t>>> CreateBatchCalls(
     SessionContext& context, const std::vector<session::NameRequest>& requests,
     TimePoint deadline) {
   std::vector<Task<std::vector<size_t>>> calls;
-  std::map<GroupId, NameBatch<RestoreNameBatchRequest>> state_batches;
-  std::map<GroupId, NameBatch<AckBatchRequest>> ack_batches;  // The shard divides these itself.
-  const auto add_call = [&](GroupId shard, auto& batch) {
+  std::map<RaftGroupId, NameBatch<RestoreNameBatchRequest>> state_batches;
+  std::map<RaftGroupId, NameBatch<AckBatchRequest>> ack_batches;  // The shard divides these itself.
+  const auto add_call = [&](RaftGroupId shard, auto& batch) {
     batch.message.shard = shard;
     calls.push_back(SendBatch(context, std::exchange(batch, {}), deadline));
   };
@@ -71,7 +71,7 @@ std::vector<Task<std::vector<size_t>>> CreateBatchCalls(
       continue;
     }
     const auto& state = std::get<RestoreNameRequest>(requests[index]);
-    const GroupId shard = context.view.map().GetShard(state.name);
+    const RaftGroupId shard = context.view.map().GetShard(state.name);
     auto& batch = state_batches[shard];
     const uint64_t cost = std::min<uint64_t>(EstimateCost(state), kMaxKeysPerBatch);
     if (batch.cost + cost > kMaxKeysPerBatch) add_call(shard, batch);  // I13.

@@ -75,7 +75,7 @@ Task<Result<StreamSteps>> StepDirectory::ReadSteps(ReadStepsRequest request, Tim
   for (Duration delay = std::chrono::milliseconds(1);; delay *= 2) {
     std::vector<Task<Result<std::optional<ReadStepsReply>>>> calls;
     for (uint32_t index = 0; index < view_.map().shards.size(); ++index) {
-      request.shard = GroupId{index};
+      request.shard = RaftGroupId{index};
       calls.push_back(ReadShard(request, deadline));
     }
     auto replies = co_await RunAll(loop_, std::move(calls));
@@ -140,15 +140,15 @@ Task<Result<StreamSteps>> StepDirectory::LookUpStep(std::string stream, int64_t 
 
 Task<Status> StepDirectory::AckVersions(const StreamSteps& steps, const std::string& group,
                                         const LostNames& lost_names, TimePoint deadline) {
-  std::map<GroupId, AckBatchRequest> requests;
+  std::map<RaftGroupId, AckBatchRequest> requests;
   std::vector<Task<Result<std::vector<Status>>>> calls;
-  const auto send_request = [&](GroupId shard, AckBatchRequest& request) {
+  const auto send_request = [&](RaftGroupId shard, AckBatchRequest& request) {
     request.shard = shard;
     calls.push_back(leaders_.Call(shard, request, deadline));
     request.acknowledgements.clear();
   };
   for (const LookupResult& version : steps.versions) {
-    const GroupId shard = view_.map().GetShard(version.record.object.name);
+    const RaftGroupId shard = view_.map().GetShard(version.record.object.name);
     AckBatchRequest& request = requests[shard];
     if (request.acknowledgements.size() == kMaxAcksPerBatch) send_request(shard, request);
     const bool is_lost = !version.status.ok() || lost_names.contains(version.record.object.name);
@@ -174,8 +174,8 @@ Task<Result<uint64_t>> StepDirectory::CountPublishers(std::string stream, int64_
   std::vector<Task<Result<uint64_t>>> calls;
   for (const std::string& pattern : MakeStreamPatterns(stream)) {
     for (uint32_t index = 0; index < view_.map().shards.size(); ++index) {
-      if (!view_.map().CanMatch(pattern, GroupId{index})) continue;
-      calls.push_back(CountShardPublishers({GroupId{index}, pattern, {step}}, deadline));
+      if (!view_.map().CanMatch(pattern, RaftGroupId{index})) continue;
+      calls.push_back(CountShardPublishers({RaftGroupId{index}, pattern, {step}}, deadline));
     }
   }
   const std::vector<Result<uint64_t>> counts = co_await RunAll(loop_, std::move(calls));

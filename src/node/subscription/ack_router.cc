@@ -8,7 +8,7 @@ Task<std::vector<Status>> RouteAcknowledgements(EventLoop& loop, const ClusterVi
                                                 LeaderClient& leaders,
                                                 std::vector<AckRequest> acknowledgements,
                                                 TimePoint deadline) {
-  std::map<GroupId, std::vector<size_t>> indices_by_shard;
+  std::map<RaftGroupId, std::vector<size_t>> indices_by_shard;
   for (size_t index = 0; index < acknowledgements.size(); ++index) {
     indices_by_shard[view.map().GetShard(acknowledgements[index].name)].push_back(index);
   }

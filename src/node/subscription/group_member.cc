@@ -43,9 +43,13 @@ void GroupMember::LeaveAssigner() {
 }
 
 SilentMemberNotice GroupMember::MakeSilenceNotice() const {
-  return {GetAssignerShard(),          context_.spec.group, context_.spec.id,
-          description_.node,           description_.host,   description_.process_id,
-          context_.ledger.held_count()};
+  return {GetAssignerShard(),
+          context_.spec.group,
+          context_.spec.id,
+          description_.node,
+          description_.host,
+          description_.process_id,
+          context_.delivery_table.held_count()};
 }
 
 SubscriptionChannel* GroupMember::FindChannel(const std::string& name) {
@@ -58,12 +62,12 @@ bool GroupMember::HasEvent(const NameMove& move) const {
 }
 
 TimePoint GroupMember::RecordPoll() {
-  DeliveryLedger& ledger = context_.ledger;
+  DeliveryTable& delivery_table = context_.delivery_table;
   // The time before the first poll is no service time.
-  if (!std::exchange(poll_time_, loop_.GetTime())) ledger.DiscardBusyTime();
-  if (!ledger.HasWithheldNames()) return kNoDeadline;
+  if (!std::exchange(poll_time_, loop_.GetTime())) delivery_table.DiscardBusyTime();
+  if (!delivery_table.HasWithheldNames()) return kNoDeadline;
   if (!loop_.HasPassed(next_overdue_check_time_)) return next_overdue_check_time_;
-  for (const std::string& name : ledger.TakeOverdueNames()) {
+  for (const std::string& name : delivery_table.TakeOverdueNames()) {
     if (SubscriptionChannel* channel = FindChannel(name)) channel->KeepName(name);
     needs_prompt_report_ = true;
     changed_.NotifyAll();
@@ -73,12 +77,12 @@ TimePoint GroupMember::RecordPoll() {
 
 TimePoint GroupMember::CheckDetachedEvents() {
   constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
-  DeliveryLedger& ledger = context_.ledger;
-  if (ledger.detached_count() == 0) return kNoDeadline;
+  DeliveryTable& delivery_table = context_.delivery_table;
+  if (delivery_table.detached_count() == 0) return kNoDeadline;
   if (!loop_.HasPassed(next_detached_check_time_)) return next_detached_check_time_;
-  std::map<GroupId, std::vector<InFlightEvent>> events_by_shard;
+  std::map<RaftGroupId, std::vector<InFlightEvent>> events_by_shard;
   for (InFlightEvent& event :
-       ledger.ListNextDetachedEvents(FindFinishedEventsRequest::kMaxEventCount)) {
+       delivery_table.ListNextDetachedEvents(FindFinishedEventsRequest::kMaxEventCount)) {
     events_by_shard[context_.view.map().GetShard(event.name)].push_back(std::move(event));
   }
   for (auto& [shard, events] : events_by_shard) {
@@ -96,9 +100,9 @@ Task<> GroupMember::RemoveFinishedEvents(FindFinishedEventsRequest request) {
   // A lost shard must not keep the member from the other shards' names.
   if (events.code() == ErrorCode::kLost) events = std::move(request.events);
   if (events.ok()) {
-    for (const InFlightEvent& event : *events) context_.ledger.RemoveDetachedEvent(event);
+    for (const InFlightEvent& event : *events) context_.delivery_table.RemoveDetachedEvent(event);
   }
-  if (ack_timeout_ > Duration::zero()) context_.ledger.ExpireDetachedEvents(ack_timeout_);
+  if (ack_timeout_ > Duration::zero()) context_.delivery_table.ExpireDetachedEvents(ack_timeout_);
   context_.on_update();
 }
 
@@ -139,16 +143,17 @@ void GroupMember::OnChannelUpdate() {
 }
 
 void GroupMember::OnStateChanged() {
-  context_.ledger.UpdateBusyTime(/*has_other_work=*/!is_waiting_ && !context_.queue.IsEmpty());
+  context_.delivery_table.UpdateBusyTime(/*has_other_work=*/!is_waiting_ &&
+                                         !context_.queue.IsEmpty());
   // A member whose versions have all gone elsewhere is no slower for that.
-  if (context_.queue.IsEmpty() && context_.ledger.held_count() == 0)
-    context_.ledger.DiscardBusyTime();
+  if (context_.queue.IsEmpty() && context_.delivery_table.held_count() == 0)
+    context_.delivery_table.DiscardBusyTime();
   changed_.NotifyAll();
 }
 
 Task<> GroupMember::EnforceAckTimeout() {
   while (!channels_.empty()) {
-    const std::optional<DeliveryLedger::HeldEvent> event = context_.ledger.FindOldestEvent();
+    const std::optional<DeliveryTable::HeldEvent> event = context_.delivery_table.FindOldestEvent();
     const TimePoint deadline = event ? AddTimeout(event->delivery_time, ack_timeout_) : kNoDeadline;
     if (!loop_.HasPassed(deadline)) {
       co_await changed_.Wait(deadline);
@@ -200,7 +205,7 @@ Task<> GroupMember::RunReports() {
 MemberState GroupMember::MeasureState() const {
   MemberState state{.queued_count = context_.queue.event_count(),
                     .is_waiting = is_waiting_ || !loop_.HasPassed(idle_end_time_)};
-  context_.ledger.DescribeState(state);
+  context_.delivery_table.DescribeState(state);
   for (const SubscriptionChannel& channel : channels_ | std::views::values) {
     state.load += channel.summary().shard_load;
     state.name_count += channel.summary().name_count;
@@ -223,7 +228,7 @@ TimePoint GroupMember::GetNextReportTime() const {
     return report_time_ + interval;
   }
   const bool has_unreported_work =
-      context_.ledger.held_count() > 1 ||
+      context_.delivery_table.held_count() > 1 ||
       MeasureState().completed_count != reported_state_.completed_count;
   return report_time_ + (has_unreported_work ? idle_interval / 4 : idle_interval);
 }
@@ -261,21 +266,21 @@ ReportMemberRequest GroupMember::BuildReport() {
 }
 
 std::vector<BacklogOffer> GroupMember::ListBacklogOffers() {
-  const DeliveryLedger& ledger = context_.ledger;
+  const DeliveryTable& delivery_table = context_.delivery_table;
   const Duration min_wait_time = std::clamp(advice_.median_service_time / 2,
                                             tunables_.min_queue_time, tunables_.max_queue_time);
   std::vector<BacklogOffer> offers =
       context_.queue.ListBacklogOffers(max_offer_count_, min_wait_time);
-  for (BacklogOffer& offer : offers) offer.is_held = ledger.IsHeld(offer.name);
+  for (BacklogOffer& offer : offers) offer.is_held = delivery_table.IsHeld(offer.name);
   std::ranges::stable_sort(offers, {}, [](const BacklogOffer& offer) {
     return std::pair(offer.is_held, -offer.wait_time);
   });
-  if (!ledger.CanHandOverHeldNames()) {
+  if (!delivery_table.CanHandOverHeldNames()) {
     std::erase_if(offers, [](const BacklogOffer& offer) { return offer.is_held; });
   } else if (offers.empty() && reported_state_.completed_count > 0 &&
              loop_.HasPassed(next_lagging_offer_time_)) {
     // A member that feeds a thread pool has its backlog in the client.
-    if (const auto event = ledger.FindLaggingName(min_wait_time)) {
+    if (const auto event = delivery_table.FindLaggingName(min_wait_time)) {
       offers.push_back({.name = event->name,
                         .wait_time = loop_.GetTime() - event->delivery_time,
                         .is_held = true});
@@ -291,9 +296,11 @@ std::vector<NameOffer> GroupMember::ListNameOffers() {
   }
   std::ranges::sort(offers, std::greater(), &NameOffer::rate);
   // The next version of a held name may have to wait.
-  const auto held_offers = std::ranges::stable_partition(
-      offers, [this](const NameOffer& offer) { return !context_.ledger.IsHeld(offer.name); });
-  if (!context_.ledger.CanHandOverHeldNames()) offers.erase(held_offers.begin(), offers.end());
+  const auto held_offers = std::ranges::stable_partition(offers, [this](const NameOffer& offer) {
+    return !context_.delivery_table.IsHeld(offer.name);
+  });
+  if (!context_.delivery_table.CanHandOverHeldNames())
+    offers.erase(held_offers.begin(), offers.end());
   return offers;
 }
 

@@ -20,7 +20,7 @@ namespace rostrum {
 // and no move can repeat a version.
 class GroupMember {
  public:
-  using ChannelMap = std::map<GroupId, SubscriptionChannel>;
+  using ChannelMap = std::map<RaftGroupId, SubscriptionChannel>;
 
   GroupMember(const ChannelContext& context, ChannelMap& channels, const GroupTunables& tunables,
               const session::SubscribeRequest& request, std::function<void()> on_eviction);
@@ -46,7 +46,7 @@ class GroupMember {
   SilentMemberNotice MakeSilenceNotice() const;
 
  private:
-  GroupId GetAssignerShard() const { return context_.view.map().GetShard(context_.spec.group); }
+  RaftGroupId GetAssignerShard() const { return context_.view.map().GetShard(context_.spec.group); }
   SubscriptionChannel* FindChannel(const std::string& name);
   bool HasEvent(const NameMove& move) const;
 
@@ -77,7 +77,7 @@ class GroupMember {
   TimePoint idle_end_time_;
   TimePoint next_overdue_check_time_;
   TimePoint next_detached_check_time_;
-  std::set<GroupId> queried_shards_;  // They have yet to answer about detached events.
+  std::set<RaftGroupId> queried_shards_;  // They have yet to answer about detached events.
   TimePoint next_lagging_offer_time_;
   std::vector<std::pair<ObjectId, TimePoint>> arrived_objects_;
   std::vector<std::pair<NameMove, TimePoint>> replans_;  // The recent ones, with their expiry.

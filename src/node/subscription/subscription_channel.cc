@@ -18,7 +18,7 @@ uint64_t GetStalledCredit(const std::string& name) { return 32 + name.size() / 8
 
 }  // namespace
 
-SubscriptionChannel::SubscriptionChannel(const ChannelContext& context, GroupId shard)
+SubscriptionChannel::SubscriptionChannel(const ChannelContext& context, RaftGroupId shard)
     : context_(context), shard_(shard), changed_(context.rpc.loop()) {}
 
 SubscriptionChannel::~SubscriptionChannel() {
@@ -26,7 +26,7 @@ SubscriptionChannel::~SubscriptionChannel() {
   for (const NameChange& change : changes_) {
     notice.failures.insert(notice.failures.end(), change.failures.begin(), change.failures.end());
   }
-  for (FailedDelivery& failure : context_.ledger.ListCertainDeliveries()) {
+  for (FailedDelivery& failure : context_.delivery_table.ListCertainDeliveries()) {
     if (context_.view.map().GetShard(failure.name) != shard_) continue;
     notice.failures.push_back(std::move(failure));
   }
@@ -47,12 +47,12 @@ void SubscriptionChannel::Start() { tasks_.Spawn(Run()); }
 
 Status SubscriptionChannel::status() const {
   const bool is_outdated =
-      status_.code() == ErrorCode::kLost && !IsGroupLost(context_.view, shard_);
+      status_.code() == ErrorCode::kLost && !IsRaftGroupLost(context_.view, shard_);
   return is_outdated ? Status() : status_;
 }
 
 std::optional<TimePoint> SubscriptionChannel::FindRecoveryStartTime() {
-  if (status_.code() != ErrorCode::kLost || IsGroupLost(context_.view, shard_)) {
+  if (status_.code() != ErrorCode::kLost || IsRaftGroupLost(context_.view, shard_)) {
     recovery_start_time_.reset();
   } else if (!recovery_start_time_) {
     recovery_start_time_ = context_.rpc.loop().GetTime();
@@ -60,7 +60,7 @@ std::optional<TimePoint> SubscriptionChannel::FindRecoveryStartTime() {
   return recovery_start_time_;
 }
 
-void SubscriptionChannel::Rewind() {
+void SubscriptionChannel::ResetPositions() {
   for (auto& [name, state] : names_) {
     if (state.received_position != state.delivered_position) DiscardEvents(name, state);
   }
@@ -126,7 +126,7 @@ void SubscriptionChannel::FillNextPage(RegisterSubscriberRequest& page) const {
        entry != names_.end() && page.positions.size() < kMaxNamesPerRegistrationPage; ++entry) {
     const auto& [name, state] = *entry;
     page.positions.emplace_hint(page.positions.end(), name, state.received_position);
-    if (context_.ledger.IsHeld(name)) page.held_names.push_back(name);
+    if (context_.delivery_table.IsHeld(name)) page.held_names.push_back(name);
     if (state.skipped_position != 0) page.skipped_positions.emplace(name, state.skipped_position);
     if (state.claimed_rate != 0) {
       page.claims.emplace_hint(page.claims.end(), name, state.claimed_rate);
@@ -137,7 +137,7 @@ void SubscriptionChannel::FillNextPage(RegisterSubscriberRequest& page) const {
 Task<> SubscriptionChannel::FetchBatches() {
   summary_.number = 0;
   released_positions_.clear();
-  context_.ledger.ForgetWithheldNames(
+  context_.delivery_table.ForgetWithheldNames(
       [this](const std::string& name) { return context_.view.map().GetShard(name) == shard_; });
   while (!is_registration_outdated_) {
     std::optional<Result<EventBatch>> reply;
@@ -203,7 +203,7 @@ void SubscriptionChannel::SetReceivedPosition(const std::string& name, NameState
 }
 
 void SubscriptionChannel::ApplyBatch(EventBatch batch) {
-  DeliveryLedger& ledger = context_.ledger;
+  DeliveryTable& delivery_table = context_.delivery_table;
   confirmed_change_count_ = std::max(confirmed_change_count_, batch.change_count);
   std::erase_if(changes_,
                 [&](const NameChange& change) { return change.number <= confirmed_change_count_; });
@@ -211,11 +211,11 @@ void SubscriptionChannel::ApplyBatch(EventBatch batch) {
   for (const AckNotice& notice : batch.acknowledgements) {
     context_.queue.MarkAcknowledged(notice.name, notice.floor);
   }
-  ledger.RecordAcknowledgements(std::exchange(batch.acknowledgements, {}));
+  delivery_table.RecordAcknowledgements(std::exchange(batch.acknowledgements, {}));
   for (const ShardEvent& event : std::exchange(batch.held_events, {})) {
     NameState& state = GetState(event.name);
     state.claimed_rate = event.rate;
-    if (event.last_version <= state.delivered_position) ledger.RestoreDelivery(event);
+    if (event.last_version <= state.delivered_position) delivery_table.RestoreDelivery(event);
   }
   for (ShardEvent& event : std::exchange(batch.events, {})) {
     NameState& state = GetState(event.name);
@@ -229,7 +229,7 @@ void SubscriptionChannel::ApplyBatch(EventBatch batch) {
   }
   ApplyReleases(std::exchange(batch.releases, {}));
   for (const auto& [name, is_withheld] : std::exchange(batch.withheld_names, {})) {
-    ledger.SetWithheld(name, is_withheld);
+    delivery_table.SetWithheld(name, is_withheld);
   }
   for (VersionRecord& record : std::exchange(batch.upcoming_versions, {})) {
     context_.queue.PrefetchUpcomingVersion(std::move(record));
@@ -237,7 +237,7 @@ void SubscriptionChannel::ApplyBatch(EventBatch batch) {
   for (const auto& [name, position] : std::exchange(batch.finished_positions, {})) {
     const auto entry = names_.find(name);
     if (entry == names_.end() || entry->second.queued_cost > 0) continue;
-    ledger.ForgetName(name);
+    delivery_table.ForgetName(name);
     names_.erase(entry);
     finished_positions_[name] = position;
   }
@@ -253,7 +253,7 @@ void SubscriptionChannel::ApplyReleases(const std::map<std::string, Version>& re
     if (state.delivered_position > max_position) continue;
     DiscardEvents(name, state);
     state.claimed_rate = 0;
-    context_.ledger.ForgetName(name);
+    context_.delivery_table.ForgetName(name);
     released_positions_[name] = state.delivered_position;
   }
 }
@@ -279,8 +279,8 @@ void SubscriptionChannel::ReturnName(const std::string& name, std::optional<Subs
   NameState& state = entry->second;
   NameChange change{NameChangeKind::kReturn, name, member};
   if (failed_version) {
-    change.failures = context_.ledger.TakeBackDeliveries(name, *failed_version);
-    context_.ledger.DiscardBusyTime();
+    change.failures = context_.delivery_table.TakeBackDeliveries(name, *failed_version);
+    context_.delivery_table.DiscardBusyTime();
     state.delivered_position = std::min(state.delivered_position, *failed_version - 1);
   }
   DiscardEvents(name, state);
@@ -293,7 +293,7 @@ void SubscriptionChannel::ReturnName(const std::string& name, std::optional<Subs
 void SubscriptionChannel::TakeBackEvents(const std::string& name, Version version) {
   const auto entry = names_.find(name);
   if (entry == names_.end()) return;
-  context_.ledger.TakeBackDeliveries(name, version);
+  context_.delivery_table.TakeBackDeliveries(name, version);
   entry->second.delivered_position = std::min(entry->second.delivered_position, version - 1);
   ReturnName(name, context_.spec.id, std::nullopt);
 }
@@ -304,8 +304,9 @@ void SubscriptionChannel::ReplanVersion(const std::string& name, ObjectId object
 }
 
 void SubscriptionChannel::KeepName(const std::string& name) {
-  AddChange(
-      {.kind = NameChangeKind::kKeep, .name = name, .keep_time = context_.ledger.GetKeepTime()});
+  AddChange({.kind = NameChangeKind::kKeep,
+             .name = name,
+             .keep_time = context_.delivery_table.GetKeepTime()});
 }
 
 void SubscriptionChannel::ListNameOffers(size_t max_count, std::vector<NameOffer>& offers) {

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "cluster/leader_client.h"
-#include "node/subscription/delivery_ledger.h"
+#include "node/subscription/delivery_table.h"
 #include "node/subscription/subscription_queue.h"
 #include "protocol/position_table.h"
 #include "protocol/subscription_messages.h"
@@ -22,13 +22,13 @@ struct ChannelContext {
   const SubscriptionSpec& spec;
   SubscriptionQueue& queue;
   std::function<void()> on_update;  // A channel has received a batch or changed its status.
-  DeliveryLedger& ledger;           // Only a group member uses it.
+  DeliveryTable& delivery_table;    // Only a group member uses it.
 };
 
 // Fetches one subscription's events from one shard, through any change of its leader.
 class SubscriptionChannel {
  public:
-  SubscriptionChannel(const ChannelContext& context, GroupId shard);
+  SubscriptionChannel(const ChannelContext& context, RaftGroupId shard);
   SubscriptionChannel(const SubscriptionChannel&) = delete;
   SubscriptionChannel& operator=(const SubscriptionChannel&) = delete;
   ~SubscriptionChannel();
@@ -37,7 +37,7 @@ class SubscriptionChannel {
   void Start();
   // Discards the events that the client has not received, and registers again with the present
   // spec.
-  void Rewind();
+  void ResetPositions();
 
   // Returns the flow control credit of an event that the client has received.
   void OnDelivered(const ShardEvent& event);
@@ -115,7 +115,7 @@ class SubscriptionChannel {
   void SetQueuedCost(const std::string& name, NameState& state, uint64_t cost);
 
   const ChannelContext& context_;
-  GroupId shard_;
+  RaftGroupId shard_;
   std::map<std::string, NameState> names_;  // Outside a group, only those with queued events.
   PositionTable received_positions_;        // Of all names, outside a group.
   boost::container::flat_set<std::string> saturated_names_;

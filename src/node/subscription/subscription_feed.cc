@@ -52,7 +52,7 @@ SubscriptionFeed::SubscriptionFeed(Rpc& rpc, ClusterView& view, LeaderClient& le
       tunables_(tunables),
       changed_(loop_),
       queue_(loop_, AddMemberHooks(std::move(access)), changed_),
-      context_{rpc, view, leaders, spec_, queue_, [this] { OnChannelUpdate(); }, ledger_} {}
+      context_{rpc, view, leaders, spec_, queue_, [this] { OnChannelUpdate(); }, delivery_table_} {}
 
 ObjectAccess SubscriptionFeed::AddMemberHooks(ObjectAccess access) {
   access.is_acknowledged = std::bind_front(&SubscriptionFeed::IsAcknowledgedByGroup, this);
@@ -80,9 +80,10 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
   const bool tracks_each_event =
       request.ack_timeout > Duration::zero() || request.max_deliveries > 0;
   max_batch_limit_ = tracks_each_event ? 1 : kMaxEventsPerPoll;
-  if (tracks_each_event || max_in_flight_ > 0) ledger_.TrackAllDeliveries();
-  if (max_in_flight_ > 0) ledger_.TrackDetachedEvents();
-  for (const InFlightEvent& event : request.in_flight_events) ledger_.AddDetachedEvent(event);
+  if (tracks_each_event || max_in_flight_ > 0) delivery_table_.TrackAllDeliveries();
+  if (max_in_flight_ > 0) delivery_table_.TrackDetachedEvents();
+  for (const InFlightEvent& event : request.in_flight_events)
+    delivery_table_.AddDetachedEvent(event);
   client_list_size_ = request.in_flight_events.size();
   spec_.has_started_at_latest =
       request.has_started_at_latest || request.start == StartPosition::kLatest;
@@ -97,7 +98,7 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
   spec_.start_epoch = reply->start_epoch;
   spec_.rollback_positions = reply->rollback_positions;
 
-  for (const GroupId shard : ListShards()) channels_.try_emplace(shard, context_, shard);
+  for (const RaftGroupId shard : ListShards()) channels_.try_emplace(shard, context_, shard);
   deleted_streams_.insert(request.deleted_streams.begin(), request.deleted_streams.end());
   RemoveDeletedPatterns();
   if (!is_new) {
@@ -133,15 +134,15 @@ void SubscriptionFeed::AddPositions(const session::SubscriptionPositions& positi
   for (auto& [shard, channel] : channels_) channel.Start();
 }
 
-std::vector<GroupId> SubscriptionFeed::ListShards() const {
+std::vector<RaftGroupId> SubscriptionFeed::ListShards() const {
   const ClusterMap& map = context_.view.map();
-  std::set<GroupId> shards;
+  std::set<RaftGroupId> shards;
   for (const std::string& pattern : spec_.patterns) {
     if (!pattern.ends_with('*')) {
       shards.insert(map.GetShard(pattern));
       continue;
     }
-    for (uint32_t index = 0; index < map.shards.size(); ++index) shards.insert(GroupId{index});
+    for (uint32_t index = 0; index < map.shards.size(); ++index) shards.insert(RaftGroupId{index});
   }
   return {shards.begin(), shards.end()};
 }
@@ -149,7 +150,7 @@ std::vector<GroupId> SubscriptionFeed::ListShards() const {
 Task<Result<session::SubscribeReply>> SubscriptionFeed::ResolveStart(StartPosition start,
                                                                      TimePoint deadline) {
   std::vector<Task<Result<ResolveStartReply>>> calls;
-  for (const GroupId shard : ListShards()) {
+  for (const RaftGroupId shard : ListShards()) {
     calls.push_back(ResolveShardStart(context_.leaders, {shard, spec_.patterns, start}, deadline));
   }
   std::vector<Result<ResolveStartReply>> results = co_await RunAll(loop_, std::move(calls));
@@ -258,7 +259,7 @@ void SubscriptionFeed::AcceptRollbacks() {
     }
   }
   if (!has_rollback) return;
-  for (auto& [shard, channel] : channels_) channel.Rewind();
+  for (auto& [shard, channel] : channels_) channel.ResetPositions();
 }
 
 void SubscriptionFeed::OnChannelUpdate() {
@@ -326,10 +327,10 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
 // A list replaces one that is twice as long, so it costs at most one entry for each delivery.
 std::optional<std::vector<InFlightEvent>> SubscriptionFeed::RefreshClientList(size_t added_count) {
   client_list_size_ += added_count;
-  const size_t list_size = std::min(ledger_.in_flight_count(), kMaxListedInFlightCount);
+  const size_t list_size = std::min(delivery_table_.in_flight_count(), kMaxListedInFlightCount);
   if (client_list_size_ == 0 || client_list_size_ < 2 * list_size) return std::nullopt;
   client_list_size_ = list_size;
-  return ledger_.ListInFlightEvents();
+  return delivery_table_.ListInFlightEvents();
 }
 
 TimePoint SubscriptionFeed::GetRecoveryDeadline() {
@@ -343,7 +344,7 @@ TimePoint SubscriptionFeed::GetRecoveryDeadline() {
 
 size_t SubscriptionFeed::GetDeliveryAllowance() const {
   if (max_in_flight_ == 0) return kMaxEventsPerPoll;
-  return max_in_flight_ - std::min(max_in_flight_, ledger_.in_flight_count());
+  return max_in_flight_ - std::min(max_in_flight_, delivery_table_.in_flight_count());
 }
 
 TimePoint SubscriptionFeed::MarkStalledNames() {
@@ -364,7 +365,7 @@ std::vector<OpenedEvent> SubscriptionFeed::TakeEvents() {
     if (!opened) break;
     channels_.at(context_.view.map().GetShard(opened->event.name)).OnDelivered(opened->event);
     if (opened->is_acknowledged) continue;
-    if (member_) ledger_.RecordDelivery(opened->event, /*is_first_of_poll=*/events.empty());
+    if (member_) delivery_table_.RecordDelivery(opened->event, /*is_first_of_poll=*/events.empty());
     const uint64_t size = opened->object ? opened->object->record.object.size : 0;
     byte_count += size > kMaxInlineBytes ? kMaxBytesPerPoll : size + opened->event.GetCost();
     events.push_back(std::move(*opened));
@@ -420,12 +421,12 @@ bool SubscriptionFeed::HoldsUnacknowledged() const {
 session::NackReply SubscriptionFeed::Nack(const session::NackRequest& request) {
   const auto channel = channels_.find(context_.view.map().GetShard(request.name));
   if (channel == channels_.end() ||
-      !ledger_.IsInFlight(request.name, request.version, request.delivery_count)) {
+      !delivery_table_.IsInFlight(request.name, request.version, request.delivery_count)) {
     return {};
   }
   channel->second.ReturnName(request.name, std::nullopt, request.version);
   OnChannelUpdate();
-  return {spec_.attempt, ledger_.delivery_count()};
+  return {spec_.attempt, delivery_table_.delivery_count()};
 }
 
 void SubscriptionFeed::TakeBackEvents(const std::map<std::string, Version>& first_versions) {
@@ -444,7 +445,7 @@ std::optional<SilentMemberNotice> SubscriptionFeed::MakeSilenceNotice() const {
 
 void SubscriptionFeed::Close(std::optional<uint64_t> returned_event_count) {
   is_closed_ = true;
-  if (returned_event_count) ledger_.SetReturnedEventCount(*returned_event_count);
+  if (returned_event_count) delivery_table_.SetReturnedEventCount(*returned_event_count);
   if (member_) member_->LeaveAssigner();
   channels_.clear();
   changed_.NotifyAll();

@@ -53,12 +53,12 @@ class SubscriptionFeed {
   // Returns `access` with the hooks of a group member.
   ObjectAccess AddMemberHooks(ObjectAccess access);
   Task<bool> IsAcknowledgedByGroup(const ShardEvent& event);
-  std::vector<GroupId> ListShards() const;
+  std::vector<RaftGroupId> ListShards() const;
   Task<Result<session::SubscribeReply>> ResolveStart(StartPosition start, TimePoint deadline);
   Task<Status> WaitForRegistration(TimePoint deadline);
   void RemoveDeletedPatterns();
   void AdvanceStartEpoch();
-  // Advances `start_epoch` past forgotten deletions, if names show that they spared every stream.
+  // Advances `start_epoch` past forgotten deletions, if names show that they affected no stream.
   Task<Status> SkipForgottenDeletions(TimePoint deadline);
   Task<> WatchDeletions();
   void OnChannelUpdate();
@@ -97,10 +97,10 @@ class SubscriptionFeed {
   TimePoint last_delivery_time_;
   std::vector<RollbackEvent> undelivered_rollbacks_;
   Notifier changed_;
-  DeliveryLedger ledger_{loop_, tunables_};
+  DeliveryTable delivery_table_{loop_, tunables_};
   SubscriptionQueue queue_;
   ChannelContext context_;
-  std::map<GroupId, SubscriptionChannel> channels_;
+  std::map<RaftGroupId, SubscriptionChannel> channels_;
   std::optional<GroupMember> member_;
   TaskGroup tasks_;
 };

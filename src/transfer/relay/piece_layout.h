@@ -10,7 +10,7 @@
 
 namespace rostrum {
 
-// Divides an object into pieces, the unit that readers relay. A piece is one chunk, or a run of
+// Divides an object into pieces, the unit that readers relay. A piece is one chunk, or a range of
 // chunks in a large object, so that the messages per object are bounded in number and size.
 class PieceLayout {
  public:

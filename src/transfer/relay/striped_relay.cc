@@ -49,7 +49,7 @@ class StripedRelay : public Relay {
     // The first readers start at once, because the version may retire while the list settles.
     if (first_list.ok() && first_list->reader_count <= sources.holders.size()) {
       const std::optional<Status> status =
-          co_await FetchUnlessPopular(copy, sources.holders, stable_list);
+          co_await FetchUnlessManyReaders(copy, sources.holders, stable_list);
       if (status) co_return *status;
     }
     co_await stable_list.Wait();
@@ -83,9 +83,9 @@ class StripedRelay : public Relay {
   }
 
   // Returns no value as soon as `stable_list` has more readers than there are holders.
-  Task<std::optional<Status>> FetchUnlessPopular(std::shared_ptr<Copy> copy,
-                                                 std::vector<NodeId> holders,
-                                                 Future<ReaderList> stable_list) {
+  Task<std::optional<Status>> FetchUnlessManyReaders(std::shared_ptr<Copy> copy,
+                                                     std::vector<NodeId> holders,
+                                                     Future<ReaderList> stable_list) {
     const Future<Status> outcome(loop_);
     TaskGroup fetch;
     fetch.Spawn(ResolveFuture(transfer_.Fetch(copy, {.holders = holders}), outcome));

@@ -58,8 +58,8 @@ def test_creation_beside_a_silent_shard_retires_nothing(start_cluster):
     client.get("data/0", version=1)
 
 
-def create_stream_with_spared_versions(start_cluster):
-    """Return a cluster with keep_last=1 and three spared versions of data/0, and a client."""
+def create_stream_with_exempt_versions(start_cluster):
+    """Return a cluster with keep_last=1 and three exempt versions of data/0, and a client."""
     cluster = start_cluster(10, shards=1, ram="16MB", failure_timeout="2s")
     controller_voters, shard_voters = list_voters(cluster.get_status())
     names = sorted(shard_voters, key=lambda name: name in controller_voters)[:3]
@@ -88,7 +88,7 @@ def list_live_versions(client):
 
 
 def test_spared_versions_retire_by_a_put_or_a_forced_update(start_cluster):
-    _, client = create_stream_with_spared_versions(start_cluster)
+    _, client = create_stream_with_exempt_versions(start_cluster)
     client.ack("data/0", 1, "undeclared")
     for _ in range(2):
         client.put("data/0", b"state")
@@ -98,7 +98,7 @@ def test_spared_versions_retire_by_a_put_or_a_forced_update(start_cluster):
 
 
 def test_import_keeps_spared_versions(start_cluster, tmp_path):
-    cluster, client = create_stream_with_spared_versions(start_cluster)
+    cluster, client = create_stream_with_exempt_versions(start_cluster)
     cluster.run_cli("export", "data", tmp_path / "archive")
     client.delete_stream("data")
     cluster.run_cli("import", tmp_path / "archive")

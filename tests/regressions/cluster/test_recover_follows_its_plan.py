@@ -1,4 +1,4 @@
-"""`recover --accept-loss` founds only the groups that its plan has named."""
+"""`recover --accept-loss` bootstraps only the groups that its plan has named."""
 
 from versions import list_voters, put_versions
 

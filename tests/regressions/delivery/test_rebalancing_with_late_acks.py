@@ -15,8 +15,8 @@ def list_kept_name_problems(cluster):
 
 
 @pytest.mark.parametrize("has_rollbacks", [False, True])
-@pytest.mark.parametrize("habit", ["acknowledges_after_the_next", "omits_the_first"])
-def test_names_move_only_once_they_are_acknowledged(start_cluster, habit, has_rollbacks):
+@pytest.mark.parametrize("ack_pattern", ["acknowledges_after_the_next", "omits_the_first"])
+def test_names_move_only_once_they_are_acknowledged(start_cluster, ack_pattern, has_rollbacks):
     cluster = start_cluster(3)
     client = cluster.connect()
     client.create_stream("data", until_consumed=[GROUP])
@@ -24,7 +24,7 @@ def test_names_move_only_once_they_are_acknowledged(start_cluster, habit, has_ro
     members = [client.subscribe("data/*", group=GROUP)]
 
     def handle_event(event):
-        if habit == "acknowledges_after_the_next":
+        if ack_pattern == "acknowledges_after_the_next":
             held_events[event.name], event = event, held_events.get(event.name)
         elif event.version == 1:
             held_events[event.name], event = event, None

@@ -1,4 +1,4 @@
-"""`rostrum run` spares the children that it has inherited through exec."""
+"""`rostrum run` exempts the children that it has inherited through exec."""
 
 import os
 import signal

@@ -33,9 +33,9 @@ def test_search_beside_a_fast_producer_never_reports_a_first_start(create_cluste
         try:
             for first, second in itertools.combinations(cluster.nodes, 2):
                 block_both_directions(network, [first], [second])
-                healer = threading.Timer(1, network.heal_partitions)
-                healer.start()
-                while healer.is_alive():
+                heal_timer = threading.Timer(1, network.heal_partitions)
+                heal_timer.start()
+                while heal_timer.is_alive():
                     assert client.find_complete_step("field/*", NAME_COUNT) is not None
         finally:
             is_done.set()

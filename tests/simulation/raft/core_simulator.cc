@@ -327,7 +327,7 @@ void CoreSimulator::AnnouncePlacement() {
 void CoreSimulator::StartNode(Node& node) {
   node.core.emplace(options_, MemberId{node.id, random_() | 1}, node.disk, node.now);
   node.core->SetCanLead(true, node.now);
-  // A founder cannot know whether its earlier process has created the group.
+  // A bootstrap voter cannot know whether its earlier process has created the group.
   if (node.id == initial_placement_.voters.back()) {
     node.core->SetPlacement(initial_placement_);
     node.core->Bootstrap(node.now);

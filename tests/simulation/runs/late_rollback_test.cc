@@ -1,4 +1,4 @@
-// The event of a rollback never follows that of a version which the rollback spares.
+// The event of a rollback never follows that of a version which the rollback exempts.
 #include "simulation/runs/run_fixture.h"
 
 namespace rostrum {

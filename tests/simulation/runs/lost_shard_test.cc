@@ -43,7 +43,7 @@ class ReturningShardTest : public testing::Test, protected RunSpace {};
 
 TEST_F(ReturningShardTest, PollReportsNoLossOnceTheVotersAreBack) {
   ASSERT_EQ(Put(0, 1, 0), ErrorCode::kOk);
-  const GroupId shard = GetView().map().GetShard(GetName(0));
+  const RaftGroupId shard = GetView().map().GetShard(GetName(0));
   const auto list_voters = [&] { return GetView().map().GetPlacement(shard).voters; };
   constexpr SubscriptionId kSubscription{1};
   ASSERT_TRUE(

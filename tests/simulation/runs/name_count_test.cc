@@ -89,7 +89,7 @@ TEST(ExcessNameTest, TheLastWholeStepSurvivesAnyTiming) {
 }
 
 TEST_F(NameCountTest, GetRunInvolvesOnlyTheHomeShard) {
-  const GroupId home = GetView().map().GetShard("s");
+  const RaftGroupId home = GetView().map().GetShard("s");
   const NodeId home_leader = GetView().FindLeader(home).value();
   for (const auto& [group, leader] : GetView().snapshot().leaders) {
     if (std::ranges::count(GetView().map().GetPlacement(home).voters, leader) == 0 &&

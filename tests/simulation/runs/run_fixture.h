@@ -42,7 +42,7 @@ class RunSpace {
   // Rank 0 is on the home shard, and ranks 1 to 3 are on the others.
   std::string GetName(uint32_t rank) {
     const ClusterMap& map = GetView().map();
-    const GroupId shard{(ToInteger(map.GetShard("s")) + rank) % 4};
+    const RaftGroupId shard{(ToInteger(map.GetShard("s")) + rank) % 4};
     std::string name = "s/" + std::to_string(rank);
     while (map.GetShard(name) != shard) name += '_';
     return name;

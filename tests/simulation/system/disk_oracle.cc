@@ -44,7 +44,7 @@ bool CanReadDisk(const SimulatedHost& host) {
 }
 
 // The logs share the filesystem of the spill files.
-bool CanVote(const SimulatedHost& host, GroupId group) {
+bool CanVote(const SimulatedHost& host, RaftGroupId group) {
   const SimulatedDisk::Conditions& conditions = host.object_disk.conditions;
   const auto files = host.raft_disk.groups.find(group);
   return CanReadDisk(host) && !conditions.fails_writes && conditions.filesystem_bytes > 0 &&
@@ -181,11 +181,11 @@ void DiskOracle::CheckProtection(const SpaceStatus& status, const HostFilter& ha
       });
   CheckVoters(kControllerGroup, status.controller);
   for (uint32_t index = 0; index < status.shards.size(); ++index) {
-    CheckVoters(GroupId{index}, status.shards[index]);
+    CheckVoters(RaftGroupId{index}, status.shards[index]);
   }
 }
 
-void DiskOracle::CheckVoters(GroupId group, const GroupSummary& summary) {
+void DiskOracle::CheckVoters(RaftGroupId group, const RaftGroupSummary& summary) {
   for (const SimulatedHost& failed_host : space_.hosts()) {
     const size_t survivor_count =
         std::ranges::count_if(space_.hosts(), [&](const SimulatedHost& host) {
@@ -193,7 +193,7 @@ void DiskOracle::CheckVoters(GroupId group, const GroupSummary& summary) {
                  std::ranges::count(summary.voters, host.contact.name) > 0;
         });
     ASSERT_GT(2 * survivor_count, summary.voters.size())
-        << "I18: the status claims protection, but " << DescribeGroup(group)
+        << "I18: the status claims protection, but " << DescribeRaftGroup(group)
         << " does not survive rack " << failed_host.contact.rack;
   }
 }

@@ -52,7 +52,7 @@ class DiskOracle {
   void RecordDestruction(const ShardState& state, const std::string& name, const VersionRow& row);
   std::set<std::string> ListRacksWithUsableCopy(const VersionRow& row, Durability durability,
                                                 bool requires_header);
-  void CheckVoters(GroupId group, const GroupSummary& summary);
+  void CheckVoters(RaftGroupId group, const RaftGroupSummary& summary);
 
   SimulatedSpace& space_;
   const InvariantChecker& directory_;

@@ -49,7 +49,7 @@ class InvariantChecker {
   void RecordIncarnation(const SimulatedHost& host);
 
   SimulatedSpace& space_;
-  std::map<GroupId, Group> groups_;
+  std::map<RaftGroupId, Group> groups_;
   std::map<std::pair<NodeId, Incarnation>, uint32_t> start_counts_;
   std::set<ObjectId> lost_objects_;  // Including those that were restored.
 };

@@ -15,8 +15,8 @@ using namespace std::chrono_literals;
 class MissingReplicasTest : public testing::TestWithParam<bool> {
  protected:
   Result<VersionRecord> LookUpOutput() {
-    const NodeId leader = source_.process->node->view().FindLeader(GroupId{0}).value();
-    const LookupRequest request{.shard = GroupId{0}, .name = "memory/output"};
+    const NodeId leader = source_.process->node->view().FindLeader(RaftGroupId{0}).value();
+    const LookupRequest request{.shard = RaftGroupId{0}, .name = "memory/output"};
     Rpc& rpc = space_.network().GetRpc(source_.id, LookupRequest::kType.plane);
     return loop_.RunTask(rpc.Call(leader, request, loop_.MakeDeadline(1s)));
   }

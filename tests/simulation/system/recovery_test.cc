@@ -127,7 +127,7 @@ class RecoverySimulator {
     loop_.RunFor(std::array{0s, 1s, 60s}[DrawBelow(3)]);
   }
 
-  Result<std::vector<LostGroup>> AttemptRecovery(Duration timeout) {
+  Result<std::vector<LostRaftGroup>> AttemptRecovery(Duration timeout) {
     generation_ = GetSuccessor(generation_);
     return Call(session::RecoverRequest{generation_, timeout});
   }
@@ -136,7 +136,7 @@ class RecoverySimulator {
     // The coordinator of the first attempt stops at a random step.
     if (DrawBelow(2) == 0)
       std::ignore = AttemptRecovery(std::chrono::milliseconds(DrawBelow(6000)));
-    const Result<std::vector<LostGroup>> groups = AttemptRecovery(120s);
+    const Result<std::vector<LostRaftGroup>> groups = AttemptRecovery(120s);
     ASSERT_TRUE(groups.ok()) << groups.status().message();
     loop_.RunFor(5s);
   }
@@ -177,7 +177,7 @@ TEST(RecoverySimulationTest, RecoveredShardRefusesARunThatItsLostEntriesFenced) 
   SimulatedSpace space(loop, {.node_count = 15, .rack_count = 15});
   ASSERT_TRUE(space.Initialize().ok());
   const ClusterMap map = space.hosts().front().process->node->view().map();
-  const GroupId other_shard{1 - ToInteger(map.GetShard("field"))};
+  const RaftGroupId other_shard{1 - ToInteger(map.GetShard("field"))};
   std::string name = "field/0";
   while (map.GetShard(name) != other_shard) name += "0";
   SimulatedSession session(loop, space.GetHost(map.controller.voters.front()));
@@ -213,7 +213,7 @@ TEST(RecoverySimulationTest, RecoveredShardAppliesEveryRollbackThatItMissed) {
   SimulatedSpace space(loop, {.node_count = 15, .rack_count = 15});
   ASSERT_TRUE(space.Initialize().ok());
   const ClusterMap map = space.hosts().front().process->node->view().map();
-  const GroupId other_shard{1 - ToInteger(map.GetShard("field"))};
+  const RaftGroupId other_shard{1 - ToInteger(map.GetShard("field"))};
   std::string name = "field/0";
   while (map.GetShard(name) != other_shard) name += "0";
   SimulatedSession session(loop, space.GetHost(map.controller.voters.front()));

@@ -177,8 +177,8 @@ class RepairTimeSimulator {
   const RepairScenario scenario_;
   SimulatedLoop loop_;
   SimulationLog log_{loop_};
-  std::map<GroupId, raft::LogIndex> applied_indexes_;
-  std::map<GroupId, ShardState> shards_;
+  std::map<RaftGroupId, raft::LogIndex> applied_indexes_;
+  std::map<RaftGroupId, ShardState> shards_;
   SimulatedSpace space_;
   PromiseChecker promises_{/*tolerated_failures=*/1};
   std::deque<SimulatedClient> clients_;

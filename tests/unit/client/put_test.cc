@@ -130,18 +130,18 @@ TEST_F(PutTest, FlushReturnsEachUnreadFailureOnce) {
   EXPECT_TRUE(client_.Flush().ok());
 }
 
-TEST(PutLedgerTest, KeepsEveryErrorCodeAmongManyFailures) {
-  client::PutLedger& ledger = client::PutLedger::GetInstance();
+TEST(PutTableTest, KeepsEveryErrorCodeAmongManyFailures) {
+  client::PutTable& put_table = client::PutTable::GetInstance();
   std::vector<std::function<void()>> observers;
   while (observers.size() < 10'000) {
-    observers.push_back(ledger.RecordFailure(this, {ErrorCode::kAlreadyExists, "repeated"}));
+    observers.push_back(put_table.RecordFailure(this, {ErrorCode::kAlreadyExists, "repeated"}));
   }
-  ledger.RecordFailure(this, {ErrorCode::kBackpressure, "full"});
+  put_table.RecordFailure(this, {ErrorCode::kBackpressure, "full"});
   observers.pop_back();
   for (const auto& mark_observed : observers) mark_observed();
-  EXPECT_EQ(ledger.TakeFailure(this).message(), "full (and 1 more failed)");
-  EXPECT_EQ(ledger.TakeFailure(this).code(), ErrorCode::kAlreadyExists);
-  EXPECT_TRUE(ledger.TakeFailure(this).ok());
+  EXPECT_EQ(put_table.TakeFailure(this).message(), "full (and 1 more failed)");
+  EXPECT_EQ(put_table.TakeFailure(this).code(), ErrorCode::kAlreadyExists);
+  EXPECT_TRUE(put_table.TakeFailure(this).ok());
 }
 
 TEST_F(PutTest, AFencedReplyKeepsItsErrorCode) {

@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 // Returns a name that belongs to shard 0.
 std::string FindNameInFirstShard(const ClusterMap& map) {
   std::string name = "a";
-  while (map.GetShard(name) != GroupId{0}) name += "a";
+  while (map.GetShard(name) != RaftGroupId{0}) name += "a";
   return name;
 }
 
@@ -127,7 +127,7 @@ TEST(ControllerTest, SurvivesTheSuccessiveDeathsOfAllInitialVoters) {
       test.space().CrashNode(test.space().GetHost(voter), SimulatedNetwork::FailureMode::kSilent);
       test.loop().RunFor(6s);
       const ClusterMap& map = test.GetView(observer).map();
-      for (const GroupId group : map.ListGroups()) {
+      for (const RaftGroupId group : map.ListRaftGroups()) {
         EXPECT_EQ(map.GetPlacement(group).active_voters.size(), 5);
         EXPECT_FALSE(map.GetPlacement(group).active_voters.contains(voter));
       }
@@ -143,7 +143,7 @@ TEST(ControllerTest, TwoRemainingRacksSurviveFurtherNodeFailures) {
       for (const NodeId node : failed_nodes) test.space().CrashNode(test.space().GetHost(node));
       test.loop().RunFor(10s);
       const ClusterMap& map = test.GetView(test.ListNodes(failed_nodes).front()).map();
-      for (const GroupId group : map.ListGroups()) {
+      for (const RaftGroupId group : map.ListRaftGroups()) {
         EXPECT_EQ(map.GetPlacement(group).active_voters.size(), 5);
         for (const NodeId node : failed_nodes)
           ASSERT_FALSE(map.GetPlacement(group).active_voters.contains(node));

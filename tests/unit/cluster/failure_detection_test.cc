@@ -142,7 +142,7 @@ TEST(FailureDetectionTest, ALargeDomainNoticesThatTheSmallOnesAreSilent) {
 TEST(FailureDetectionTest, RepeatedFalseSuspicionsLengthenTheTimeoutsTemporarily) {
   TestSpace test(1, 40, 5);
   const ClusterView& view = test.GetView(MakeNodeId("n0"));
-  const GroupId shard{0};
+  const RaftGroupId shard{0};
   const NodeId leader = view.FindLeader(shard).value();
   const std::vector<NodeId> nodes = test.ListNodes({leader});
   // Returns whether the pause causes a suspicion or an election.

@@ -15,7 +15,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr GroupId kShard{0};
+constexpr RaftGroupId kShard{0};
 
 class LeaderClientTest : public ::testing::Test {
  protected:

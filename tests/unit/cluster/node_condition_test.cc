@@ -13,7 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr GroupId kFirstShard{0};
+constexpr RaftGroupId kFirstShard{0};
 
 // Stops `node` for `pause_time` of every `period`, as an exhausted CPU quota does.
 Task<> ThrottleNode(TestSpace& test, NodeId node, Duration pause_time, Duration period) {
@@ -156,7 +156,7 @@ class RankPlacementTest : public testing::Test, protected TestSpace {
 
 TEST_F(RankPlacementTest, LeadershipsMoveToTheFewNodesWithoutRanks) {
   std::vector<NodeId> voters;
-  for (const GroupId group : view_.map().ListGroups())
+  for (const RaftGroupId group : view_.map().ListRaftGroups())
     std::ranges::copy(view_.map().GetPlacement(group).voters, std::back_inserter(voters));
   std::vector<NodeId> idle_nodes = ListNodes(voters);
   idle_nodes.resize(10);

@@ -36,7 +36,7 @@ class LookupSpace : public TestSpace {
 
  private:
   const ClusterView& view_ = GetView(MakeNodeId("n0"));
-  const GroupId shard_ = view_.map().GetShard("a");
+  const RaftGroupId shard_ = view_.map().GetShard("a");
   const NodeId leader_ = view_.FindLeader(shard_).value();
   const NodeId caller_ = ListNodes(view_.map().GetPlacement(shard_).voters).front();
   SimulatedSession session_{loop(), space().GetHost(caller_)};
@@ -117,7 +117,7 @@ Duration MeasureDetectionTime(TestSpace& test, std::span<const NodeId> nodes,
 std::vector<NodeId> ListNonVoters(TestSpace& test) {
   const ClusterMap& map = test.GetView(MakeNodeId("n0")).map();
   std::vector<NodeId> voters;
-  for (const GroupId group : map.ListGroups())
+  for (const RaftGroupId group : map.ListRaftGroups())
     std::ranges::copy(map.GetPlacement(group).voters, std::back_inserter(voters));
   return test.ListNodes(voters);
 }
@@ -180,7 +180,7 @@ TEST(PeerProberTest, TheLoadOnTheVotersOfALeaderlessShardIsBounded) {
   constexpr uint32_t kNodeCount = 320;
   TestSpace test(1, kNodeCount, 10);
   const ClusterView& view = test.GetView(MakeNodeId("n0"));
-  const GroupId shard = view.map().GetShard("a");
+  const RaftGroupId shard = view.map().GetShard("a");
   const std::vector<NodeId> voters = view.map().GetPlacement(shard).voters;
   ASSERT_EQ(view.FindLeader(shard), voters.front());
   std::list<SimulatedSession> sessions;

@@ -51,7 +51,7 @@ TEST(RestartTest, AShardWhoseVotersRestartSlowlyIsNotLost) {
 
 TEST(RecoveryTest, ANodeThatTheRecoveredMapLacksRepeatsNoIncarnation) {
   ClusterMap map = CreateTestMap(3, 3);
-  RefoundController(map, RecoveryGeneration{1}, kFirstNode);
+  RebootstrapController(map, RecoveryGeneration{1}, kFirstNode);
   const NodeContact contact = DescribeNodes(4, 3).back().contact;
   ASSERT_TRUE(JoinNode(map, {contact}).ok());
   EXPECT_EQ(map.nodes.at(contact.GetId()).incarnation, map.nodes.at(kFirstNode).incarnation);
@@ -95,17 +95,18 @@ TEST(RecoveryTest, FinishesAlthoughItsCoordinatorCannotReachOneNode) {
   EXPECT_TRUE(test.CallNode(others[0], session::RecoverRequest{RecoveryGeneration{1}, 120s}).ok());
 }
 
-TEST(RecoveryTest, FailsSoonAfterTheFounderOfTheControllerHas) {
+TEST(RecoveryTest, FailsSoonAfterTheBootstrapVoterOfTheControllerHas) {
   TestSpace test(1, 12, 12);
   const std::vector<NodeId> voters = test.GetView(kFirstNode).map().controller.voters;
   for (const NodeId voter : std::span(voters).subspan(1))
     test.space().CrashNode(test.space().GetHost(voter));
-  SimulatedHost& founder = test.space().GetHost(voters.front());
-  founder.process->raft_storage->SetConditions({.min_latency = 5s, .max_latency = 5s});
-  test.loop().StartTimer(test.loop().MakeDeadline(3s), [&] { test.space().CrashNode(founder); });
+  SimulatedHost& bootstrap_voter = test.space().GetHost(voters.front());
+  bootstrap_voter.process->raft_storage->SetConditions({.min_latency = 5s, .max_latency = 5s});
+  test.loop().StartTimer(test.loop().MakeDeadline(3s),
+                         [&] { test.space().CrashNode(bootstrap_voter); });
   const auto reply = test.CallNode(test.ListNodes(voters).front(),
                                    session::RecoverRequest{RecoveryGeneration{1}, 60s});
-  EXPECT_THAT(reply.status().message(), testing::HasSubstr("failed while it founded"));
+  EXPECT_THAT(reply.status().message(), testing::HasSubstr("failed while it bootstrapped"));
 }
 
 }  // namespace

@@ -13,8 +13,10 @@ class FullSpaceDirectory final : public SeedSource {
     co_return std::vector<Endpoint>();
   }
   Task<Status> MarkInitialized() override { co_return Status(); }
-  GroupGenerations GetRecordedGenerations() const override { return {}; }
-  Task<Status> RecordGenerations(GroupGenerations /*generations*/) override { co_return Status(); }
+  RaftGroupGenerations GetRecordedGenerations() const override { return {}; }
+  Task<Status> RecordGenerations(RaftGroupGenerations /*generations*/) override {
+    co_return Status();
+  }
   Task<Result<StreamTable>> LoadStreamTable() override { co_return StreamTable(); }
   Task<Status> SaveStreamTable(StreamTable table) override {
     refused_epochs.push_back(table.epoch);

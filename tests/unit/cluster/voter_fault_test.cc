@@ -14,7 +14,7 @@ using ::testing::Contains;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
-constexpr GroupId kFaultyShard{0};
+constexpr RaftGroupId kFaultyShard{0};
 
 class VoterFaultTest : public testing::Test {
  protected:

@@ -33,7 +33,7 @@ TEST(VoterPlacementTest, SpreadsVotersAndLeaders) {
   const ClusterMap map = CreateTestMap(1000, 25);
   std::set<NodeId> voters;
   std::set<DomainId> leader_domains;
-  for (const GroupId group : map.ListGroups()) {
+  for (const RaftGroupId group : map.ListRaftGroups()) {
     const std::vector<NodeId>& group_voters = map.GetPlacement(group).voters;
     voters.insert(group_voters.begin(), group_voters.end());
     leader_domains.insert(map.nodes.at(group_voters.front()).domain);
@@ -52,7 +52,7 @@ TEST(VoterPlacementTest, ADeathReplacesOnlyTheDeadVoterAndKeepsEveryGroupSafe) {
       const NodeId dead_node = map.shards[random() % 4].voters[random() % 3];
       map.nodes.at(dead_node).state = NodeState::kDead;
       PlaceVoters(map);
-      for (const GroupId group : map.ListGroups()) {
+      for (const RaftGroupId group : map.ListRaftGroups()) {
         const std::vector<NodeId>& old_voters = previous.GetPlacement(group).voters;
         const std::vector<NodeId>& voters = map.GetPlacement(group).voters;
         ASSERT_TRUE(SurvivesToleratedFailures(map, voters)) << "seed " << seed;
@@ -70,7 +70,7 @@ TEST(VoterPlacementTest, TheElectedLeaderSucceedsADeadPreferredLeader) {
     ClusterMap map = CreateTestMap(50, 5);
     const std::vector<NodeId> voters = map.shards[0].voters;
     map.nodes.at(voters.front()).state = NodeState::kDead;
-    PlaceVoters(map, {{GroupId{0}, voters[index]}});
+    PlaceVoters(map, {{RaftGroupId{0}, voters[index]}});
     EXPECT_EQ(map.shards[0].voters.front(), voters[index]);
   }
 }

@@ -38,7 +38,7 @@ class FakeHolder {
   Task<Result<OfferReplicasRequest::Reply>> OfferCopy(ObjectId object) {
     const OfferReplicasRequest request{.epoch = view_.map().epoch,
                                        .offers = {{.object = object, .claim = ClaimCopy(object)}}};
-    return leaders_.Call(GroupId{}, request, kNoDeadline);
+    return leaders_.Call(RaftGroupId{}, request, kNoDeadline);
   }
 
   std::map<ObjectId, ReplicaId> copies;
@@ -137,7 +137,7 @@ class DirectoryClusterTest : public testing::Test {
 
   // Starts a process without copies, as a new incarnation.
   void StartNode(uint64_t node) {
-    const auto announce_leader = [this, node](GroupId /*group*/, raft::Term /*term*/) {
+    const auto announce_leader = [this, node](RaftGroupId /*group*/, raft::Term /*term*/) {
       leader_ = NodeId{node};
       UpdateViews();
     };
@@ -174,7 +174,7 @@ class DirectoryClusterTest : public testing::Test {
   template <typename Request>
   Task<Result<typename Request::Reply>> StartCall(const Request& request) {
     return processes_.at(kNodeCount)
-        ->leaders.Call(GroupId{}, request, loop_.MakeDeadline(kCallTimeout));
+        ->leaders.Call(RaftGroupId{}, request, loop_.MakeDeadline(kCallTimeout));
   }
   template <typename Request>
   Result<typename Request::Reply> CallShard(const Request& request) {
@@ -203,7 +203,7 @@ class DirectoryClusterTest : public testing::Test {
  private:
   void UpdateViews() {
     ClusterSnapshot snapshot{.map = std::make_shared<ClusterMap>(map_),
-                             .leaders = {{GroupId{}, leader_}}};
+                             .leaders = {{RaftGroupId{}, leader_}}};
     for (const auto& [node, process] : processes_) {
       snapshot.local_incarnation = map_.nodes[NodeId{node}].incarnation;
       process->view.Update(snapshot);

@@ -18,7 +18,7 @@ using namespace std::chrono_literals;
 class GroupWithoutQuorum : public raft::Group {
  public:
   void Bootstrap() override {}
-  void Refound(std::optional<Bytes> /*first_command*/) override {}
+  void Rebootstrap(std::optional<Bytes> /*first_command*/) override {}
   void SetPlacement(raft::Placement /*placement*/) override {}
   Task<Result<Bytes>> Propose(Bytes /*command*/) override {
     co_return Status(ErrorCode::kUnavailable, "no quorum");

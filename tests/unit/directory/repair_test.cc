@@ -313,7 +313,7 @@ TEST_F(RepairTest, NoRepairStartsWhileTheShardHasNotAppliedAColdStart) {
   loop_.RunFor(milliseconds(200));
   // Without the other voters, the leader commits no map update.
   for (const uint64_t node : {1, 2, 3}) {
-    if (NodeId{node} == processes_.at(kNodeCount)->view.FindLeader(GroupId{})) continue;
+    if (NodeId{node} == processes_.at(kNodeCount)->view.FindLeader(RaftGroupId{})) continue;
     network_.RemoveNode(NodeId{node}, SimulatedNetwork::FailureMode::kSilent);
     processes_.erase(node);
   }

@@ -12,9 +12,9 @@ constexpr Version kSkip = GetGenerationStart<Version>(RecoveryGeneration{1});
 
 class ShardRecoveryTest : public testing::Test, public ShardStateDriver {
  protected:
-  void Refound() {
+  void Rebootstrap() {
     generation_ = GetSuccessor(generation_);
-    ASSERT_TRUE(Apply(RefoundShardCommand{generation_}).ok());
+    ASSERT_TRUE(Apply(RebootstrapShardCommand{generation_}).ok());
   }
 
   void Open() {
@@ -24,7 +24,7 @@ class ShardRecoveryTest : public testing::Test, public ShardStateDriver {
   }
 
   void Recover() {
-    Refound();
+    Rebootstrap();
     Open();
   }
 
@@ -33,7 +33,7 @@ class ShardRecoveryTest : public testing::Test, public ShardStateDriver {
 
 TEST_F(ShardRecoveryTest, UncommittedEntryGetsANewNumberAndIsNotTheLatest) {
   PutVersion("s/a");
-  Refound();
+  Rebootstrap();
   const CommitRequest uncommitted = PutVersion("s/a");
   Open();
   EXPECT_TRUE(LookUp("s/a", {.version = 1}).ok());

@@ -43,7 +43,7 @@ TEST_F(ShardReplicasTest, RefusedOrphanFencesALateCommit) {
   EXPECT_EQ(Apply(put)->outcome, CommitOutcome::kUnprotected);
 }
 
-TEST_F(ShardReplicasTest, FloorReplacesFencesAndSparesListedReplicas) {
+TEST_F(ShardReplicasTest, FloorReplacesFencesAndKeepsListedReplicas) {
   const CommitRequest committed_put = PutVersion("s/a");
   const CommitRequest late_put = MakeCommit("s/a");
   OfferReplica(late_put, late_put.claims[0]);

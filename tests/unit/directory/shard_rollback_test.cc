@@ -260,7 +260,7 @@ TEST_F(ShardRollbackTest, SequencesAfterARollbackCommitOnce) {
   }
 }
 
-TEST_F(ShardRollbackTest, PutThatTheRollbackSparesKeepsItsSequence) {
+TEST_F(ShardRollbackTest, PutThatTheRollbackExemptsKeepsItsSequence) {
   PutStep(10, 1);
   const Duration call_time = state.time();
   PutStep(20, 2);
@@ -268,7 +268,7 @@ TEST_F(ShardRollbackTest, PutThatTheRollbackSparesKeepsItsSequence) {
   EXPECT_EQ(PutStep(20, 2), kAlreadyExists);
 }
 
-TEST_F(ShardRollbackTest, SparedPutKeepsItsSequenceAfterItRetires) {
+TEST_F(ShardRollbackTest, ExemptPutKeepsItsSequenceAfterItRetires) {
   for (const SequenceSource source : {SequenceSource(), SequenceSource{7, 7}}) {
     const std::string name = "s/" + std::to_string(source.id);
     PutStep(20, Sequence(source, 1), name);
@@ -423,7 +423,7 @@ TEST_F(ShardRollbackTest, ForgottenStepIsReportedAsSuch) {
     EXPECT_THAT(state.runs().SelectPublishedSteps(id, {4, 8'999'999, 9'000'000}, &forgotten_steps),
                 ElementsAre(4, 9'000'000));
     EXPECT_THAT(forgotten_steps, ElementsAre(4));
-    EXPECT_LE(state.catalog().GetName(id).details->old_steps->packed_runs.size(),
+    EXPECT_LE(state.catalog().GetName(id).details->old_steps->packed_progressions.size(),
               OldSteps::kMaxByteCount);
   }
 }

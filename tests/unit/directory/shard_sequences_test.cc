@@ -53,7 +53,7 @@ TEST_F(ShardSequencesTest, EntriesOfTheThirdReleaseForgetOldNumbers) {
   EXPECT_EQ(PutWithSequence({{1, 5}, 15}), ErrorCode::kStaleSequence);
 }
 
-TEST_F(ShardSequencesTest, EvictionSparesActiveAndNewSources) {
+TEST_F(ShardSequencesTest, EvictionKeepsActiveAndNewSources) {
   rules = ShardRules::kRelease3Revision3;  // It forgets a source at its eviction.
   const SequenceSource long_lived{1, 1};
   const SequenceSource with_fast_clock{2, 1'000'000'000};
@@ -74,7 +74,7 @@ TEST_F(ShardSequencesTest, ShuffledBacklogOfManySourcesCommitsExactlyOnce) {
   for (const ErrorCode expected : {ErrorCode::kOk, ErrorCode::kAlreadyExists}) {
     std::ranges::shuffle(ids, std::mt19937(ToInteger(expected)));
     for (const uint64_t id : ids) {
-      const SequenceSource source{MixBits(id), MakeOrigin(static_cast<GroupId>(id % 4), id)};
+      const SequenceSource source{MixBits(id), MakeOrigin(static_cast<RaftGroupId>(id % 4), id)};
       ASSERT_EQ(PutWithSequence({source, 1 + id % 300}), expected);
     }
   }
@@ -99,7 +99,7 @@ TEST(EventSequenceSetTest, ForgettingNeverTurnsACommittedSequenceIntoANewOne) {
   size_t forgotten_count = 0;
   for (Version output = 1; output <= 120'000; ++output) {
     const uint64_t id = 1 + (random() % 4 == 0 ? random() % 3 : random() % (1 + output / 2));
-    const Sequence sequence{{MixBits(id), MakeOrigin(GroupId{0}, id)},
+    const Sequence sequence{{MixBits(id), MakeOrigin(RaftGroupId{0}, id)},
                             1 + random() % (id <= 3 ? 100'000 : 3)};
     const auto membership = set.GetMembership(sequence);
     const bool has_committed = committed.contains({id, sequence.number});
@@ -126,7 +126,8 @@ TEST_F(ShardSequencesTest, FastClockMakesNoLaterSourceStale) {
   for (uint64_t index = 1; index < 2 * EventSequenceSet::kMaxSourceCount; ++index) {
     const uint64_t origin = LookUp(PutVersion("task/" + std::to_string(index)).object.name)->origin;
     ASSERT_EQ(PutWithSequence({{2 * index, origin}, 1}), ErrorCode::kOk);
-    ASSERT_EQ(PutWithSequence({{2 * index + 1, MakeOrigin(GroupId{1}, index)}, 1}), ErrorCode::kOk);
+    ASSERT_EQ(PutWithSequence({{2 * index + 1, MakeOrigin(RaftGroupId{1}, index)}, 1}),
+              ErrorCode::kOk);
   }
 }
 
@@ -161,7 +162,7 @@ TEST_F(ShardSequencesTest, EntriesOfTheFirstReleaseKeepTheirResults) {
 
 TEST_F(ShardSequencesTest, ClientWithAFastClockExpiresNoOtherClientsPut) {
   constexpr uint64_t kFutureTime = 3'600'000'000'000;
-  constexpr uint64_t kClientCount = 2 * ClientHorizons::kMaxClientCount;
+  constexpr uint64_t kClientCount = 2 * ClientMinTimestamps::kMaxClientCount;
   ASSERT_EQ(PutAsClient(2, kFutureTime), CommitOutcome::kCommitted);
   for (uint64_t client = 3; client < kClientCount; ++client) PutAsClient(client, client);
   EvictEarlierPuts();

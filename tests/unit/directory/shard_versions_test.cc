@@ -55,7 +55,7 @@ TEST_F(ShardVersionsTest, LookupReturnsTheCommittedRecord) {
                          request.checksum,
                          request.metadata,
                          {request.claims[0].id, request.claims[1].id}};
-  expected.origin = MakeOrigin(GroupId{}, 1);
+  expected.origin = MakeOrigin(RaftGroupId{}, 1);
   EXPECT_EQ(Encode(*LookUp("s/a")), Encode(expected));
 }
 
@@ -376,7 +376,7 @@ TEST_F(ShardVersionsTest, OldEventIsAcknowledgedAfterOtherDeletionsAreForgotten)
 
 TEST_F(ShardVersionsTest, UncountedCreationSparesEarlierVersionsAlsoAfterASnapshot) {
   PutVersion("s/earlier");
-  map.streams["s"].spares_earlier_versions = true;
+  map.streams["s"].exempts_earlier_versions = true;
   DeclareStream("s", {.min_age = std::chrono::seconds(1)});
   PutVersion("s/later");
   ShardState restored;
@@ -389,7 +389,7 @@ TEST_F(ShardVersionsTest, UncountedCreationSparesEarlierVersionsAlsoAfterASnapsh
     EXPECT_TRUE(ShardReader(*replica).Read(LookupRequest{.name = "s/earlier"}).ok());
     EXPECT_FALSE(ShardReader(*replica).Read(LookupRequest{.name = "s/later"}).ok());
   }
-  map.streams["s"].spares_earlier_versions = false;
+  map.streams["s"].exempts_earlier_versions = false;
   PublishMap();
   EXPECT_EQ(LookUp("s/earlier").code(), ErrorCode::kRetired);
 }

@@ -33,7 +33,7 @@ class InstantGroup : public raft::Group {
   }
 
   void Bootstrap() override {}
-  void Refound(std::optional<Bytes> /*first_command*/) override {}
+  void Rebootstrap(std::optional<Bytes> /*first_command*/) override {}
   void SetPlacement(raft::Placement /*placement*/) override {}
   Task<Status> AwaitReadBarrier() override { co_return Status(); }
   bool IsLeader() const override { return true; }
@@ -68,7 +68,7 @@ TEST(ChecksumMonitorTest, NamesTheVoterWhoseStateDiffers) {
   auto view_map = std::make_shared<ClusterMap>();
   for (const NodeId node : group.GetStatus().voters) view_map->nodes[node] = {};
   view.Update({.map = view_map});
-  const LeaderContext context(GroupId{}, rpc, view, group, *group.voters[0].state);
+  const LeaderContext context(RaftGroupId{}, rpc, view, group, *group.voters[0].state);
   const ChecksumMonitor monitor(context);
   loop.RunFor(2min);
   EXPECT_THAT(monitor.divergent_voters(), testing::ElementsAre(NodeId{2}));

@@ -133,7 +133,8 @@ TEST(NumberHistoryTest, ContainsExactlyTheAppendedNumbersUntilItsLimit) {
   std::mt19937 random(1);
   NumberHistory history;
   std::set<uint64_t> expected;
-  for (uint64_t number = 100; history.GetRunCount() < NumberHistory::kMaxRunCount;) {
+  for (uint64_t number = 100;
+       history.GetProgressionCount() < NumberHistory::kMaxProgressionCount;) {
     number += random() % 4 * 2 - 2;
     history.Append(number);
     expected.insert(number);

@@ -37,7 +37,7 @@ class PollAggregatorTest : public testing::Test {
   PollAggregatorTest() {
     const auto map = std::make_shared<ClusterMap>(CreateTestMap(kNodeCount, 3));
     map->is_ready = true;
-    const GroupId shard = map->GetShard("model");
+    const RaftGroupId shard = map->GetShard("model");
     leader_ = map->GetPlacement(shard).voters[0];
     handlers_.emplace(network_.GetRpc(leader_, Plane::kConsensus).dispatcher())
         .Register(this, &PollAggregatorTest::HandleLookup);

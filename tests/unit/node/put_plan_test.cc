@@ -140,7 +140,7 @@ TEST_F(PutPlanTest, FullLinkExplainsOnlyTheWaitOfItsQueue) {
 
 TEST_F(PutPlanTest, QueueThatMayOutlastTheDeadlineStartsATrialWithoutABudget) {
   AddLaggingTarget(kLinkRate).estimate.elapsed_time = 10s;
-  rates_.unpaid_trial_bytes = kGiB;
+  rates_.excess_trial_bytes = kGiB;
   state_.deadline = now_ + 11s;
   ExpectNoAction();
   state_.deadline = now_ + 9s;
@@ -163,9 +163,9 @@ TEST_F(PutPlanTest, TrialsRunOneAtATimeAndWithinTheirBudget) {
   rates_.trial_count = 1;
   ExpectNoAction();
   rates_.trial_count = 0;
-  rates_.unpaid_trial_bytes = 4 * kMiB;
+  rates_.excess_trial_bytes = 4 * kMiB;
   ExpectNoAction();
-  rates_.PayForTrials(state_.size);
+  rates_.RefillTrialBudget(state_.size);
   ExpectAction({kStartTrial, kFirstNode});
 }
 

@@ -20,9 +20,9 @@ class QuotaTest : public testing::Test {
   void SetUp() override {
     ASSERT_TRUE(space_.Initialize().ok());
     const ClusterView& view = space_.hosts().front().process->node->view();
-    ledger_host_ = &space_.GetHost(view.FindLeader(view.map().GetShard("limited")).value());
+    quota_host_ = &space_.GetHost(view.FindLeader(view.map().GetShard("limited")).value());
     for (SimulatedHost& host : space_.hosts()) {
-      if (&host == ledger_host_) continue;
+      if (&host == quota_host_) continue;
       ASSERT_TRUE(loop_.RunTask(sessions_.emplace_back(loop_, host).SendHello()).ok());
     }
     const session::ChangeStreamRequest request{
@@ -58,7 +58,7 @@ class QuotaTest : public testing::Test {
 
   SimulatedLoop loop_;
   SimulatedSpace space_;
-  SimulatedHost* ledger_host_ = nullptr;
+  SimulatedHost* quota_host_ = nullptr;
   std::deque<SimulatedSession> sessions_;  // With each of the other hosts.
   uint64_t put_count_ = 0;
 };
@@ -91,7 +91,7 @@ TEST_F(QuotaTest, ChargeOfAFailedCoordinatorExpires) {
 
 TEST_F(QuotaTest, PutWhoseChargeWasLostWithTheLeaderIsChargedAgainBeforeItsCommit) {
   const session::CommitPutRequest commit = BeginLargePut();
-  space_.CrashNode(*ledger_host_);
+  space_.CrashNode(*quota_host_);
   ASSERT_EQ(PutOneByte(), ErrorCode::kOk);
   EXPECT_EQ(loop_.RunTask(sessions_[0].Call(commit, kQuotaTimeout)).code(),
             ErrorCode::kBackpressure);
@@ -103,7 +103,7 @@ TEST_F(QuotaTest, RenewedChargeCountsOnce) {
   EXPECT_TRUE(loop_.RunTask(sessions_[0].Call(commit, kQuotaTimeout)).ok());
 }
 
-TEST_F(QuotaTest, PutCommitsAlthoughSlowLogsMakeTheLedgerRepeatItsRequests) {
+TEST_F(QuotaTest, PutCommitsAlthoughSlowLogsMakeTheQuotaTableRepeatItsRequests) {
   for (SimulatedHost& host : space_.hosts())
     host.process->raft_storage->SetConditions({.min_latency = 900ms, .max_latency = 900ms});
   const Bytes data(1);
@@ -146,7 +146,7 @@ TEST_F(DisjointShardsQuotaTest, CommitInFlightDuringALeaderChangeDoesNotExceedTh
   loop_.RunFor(1ms);
   space_.network().SetConditions({});
   space_.network().PauseNode(session.host().id);
-  space_.CrashNode(*ledger_host_);
+  space_.CrashNode(*quota_host_);
   ASSERT_EQ(PutOneByte(), ErrorCode::kOk);
   loop_.RunFor(3s);
   const session::GetRequest get{.name = name, .timeout = kQuotaTimeout};
@@ -154,13 +154,13 @@ TEST_F(DisjointShardsQuotaTest, CommitInFlightDuringALeaderChangeDoesNotExceedTh
 }
 
 TEST_F(DisjointShardsQuotaTest, VersionsOfAShardThatHasLostItsVotersStillCount) {
-  const ClusterMap map = ledger_host_->process->node->view().map();
+  const ClusterMap map = quota_host_->process->node->view().map();
   const auto get_next_shard = [&] {
     return map.GetShard("limited/" + std::to_string(put_count_ + 1));
   };
   while (get_next_shard() == map.GetShard("limited")) ++put_count_;
-  const GroupId lost_shard = get_next_shard();
-  SimulatedSession session(loop_, *ledger_host_);
+  const RaftGroupId lost_shard = get_next_shard();
+  SimulatedSession session(loop_, *quota_host_);
   ASSERT_TRUE(loop_.RunTask(session.SendHello()).ok());
   ASSERT_TRUE(loop_.RunTask(StartInlinePut(session, kMaxInlineBytes)).ok());
   for (const NodeId voter : map.GetPlacement(lost_shard).voters) {

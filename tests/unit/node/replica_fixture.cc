@@ -61,7 +61,7 @@ void ReplicaFixture::PublishMap() {
     process->view.Update(
         {.map = std::make_shared<ClusterMap>(map_),
          .local_incarnation = map_.nodes.at(process->view.local_node()).incarnation,
-         .leaders = {{GroupId{0}, kShardLeader}}});
+         .leaders = {{RaftGroupId{0}, kShardLeader}}});
   }
   loop_.RunFor(std::chrono::seconds(1));
 }

@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 class AlwaysLeaderGroup : public raft::Group {
  public:
   void Bootstrap() override {}
-  void Refound(std::optional<Bytes> /*first_command*/) override {}
+  void Rebootstrap(std::optional<Bytes> /*first_command*/) override {}
   void SetPlacement(raft::Placement /*placement*/) override {}
   Task<Result<Bytes>> Propose(Bytes command) override { co_return command; }
   Task<Status> AwaitReadBarrier() override { co_return Status(); }
@@ -94,7 +94,7 @@ void SubscriptionFixture::PublishMap() {
 }
 
 void SubscriptionFixture::ChangeLeader(size_t shard_index, size_t node_index) {
-  const auto id = static_cast<GroupId>(shard_index);
+  const auto id = static_cast<RaftGroupId>(shard_index);
   Shard& shard = shards_[shard_index];
   shard.subscriptions.reset();
   shard.subscriptions = nodes_[node_index].service->ServeShard(id, shard.source, *shard.group);

@@ -14,7 +14,7 @@
 namespace rostrum::raft {
 namespace {
 
-constexpr GroupId kGroup{3};
+constexpr RaftGroupId kGroup{3};
 
 class FileStorageTest : public testing::Test {
  protected:

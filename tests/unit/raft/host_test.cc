@@ -356,7 +356,7 @@ TEST_P(HostTest, ReadErrorsDuringAColdStartEraseNoLog) {
   ExpectValuesOnEveryVoter();
 }
 
-TEST_P(HostTest, RefoundingInsertsItsCommandBeforeTheUncommittedEntries) {
+TEST_P(HostTest, RebootstrapInsertsItsCommandBeforeTheUncommittedEntries) {
   constexpr uint64_t kMarker = 7;
   constexpr uint64_t kUncommittedValue = 8;
   loop_.RunFor(seconds(1));
@@ -364,12 +364,12 @@ TEST_P(HostTest, RefoundingInsertsItsCommandBeforeTheUncommittedEntries) {
   EXPECT_FALSE(loop_.RunTask(GetGroup(1).Propose(Encode(kUncommittedValue))).ok());
   CrashNodes(1, 2);
   StartNodes(1, 2);
-  cluster_.Refound(MakeNodes(1, 2), kMarker);
+  cluster_.Rebootstrap(MakeNodes(1, 2), kMarker);
   values_.insert(values_.end(), {kMarker, kUncommittedValue});
   ExpectValuesOnEveryVoter();
 }
 
-TEST_P(HostTest, ReturningMajorityAdoptsTheRefoundedLog) {
+TEST_P(HostTest, ReturningMajorityAdoptsTheRebootstrappedLog) {
   loop_.RunFor(seconds(1));
   const std::vector<uint64_t> surviving_values = values_;
   CrashNodes(4, 5);
@@ -377,7 +377,7 @@ TEST_P(HostTest, ReturningMajorityAdoptsTheRefoundedLog) {
   CrashNodes(1, 3);
   StartNodes(4, 5);
   values_ = surviving_values;
-  cluster_.Refound(MakeNodes(4, 5), values_.emplace_back(7));
+  cluster_.Rebootstrap(MakeNodes(4, 5), values_.emplace_back(7));
   ExpectValuesOnEveryVoter();
 
   StartNodes(1, 3);
@@ -385,15 +385,15 @@ TEST_P(HostTest, ReturningMajorityAdoptsTheRefoundedLog) {
   ExpectValuesOnEveryVoter();
 }
 
-TEST_P(HostTest, RefoundingNeedsTheMostUpToDateLogOfItsVoters) {
+TEST_P(HostTest, RebootstrapNeedsTheMostUpToDateLogOfItsVoters) {
   CrashNodes(4, 4);
   CommitValues(1);
   loop_.RunFor(seconds(1));
   CrashNodes(1, 3);
   StartNodes(4, 4);
-  cluster_.Refound(MakeNodes(4, 5), 7);
+  cluster_.Rebootstrap(MakeNodes(4, 5), 7);
   EXPECT_FALSE(WaitForLeader(seconds(10)));
-  cluster_.Refound({NodeId{5}, NodeId{4}}, values_.emplace_back(8));
+  cluster_.Rebootstrap({NodeId{5}, NodeId{4}}, values_.emplace_back(8));
   ExpectValuesOnEveryVoter();
 }
 

@@ -246,7 +246,7 @@ TEST_P(ChunkFetcherTest, FullLinksCarryFewExtraBytes) {
   for (const FetcherNode& node : nodes_) EXPECT_TRUE(node.transfer.ListSlowPaths().empty());
 }
 
-TEST_P(ChunkFetcherTest, LossesOnACrowdedLinkStartNoDetour) {
+TEST_P(ChunkFetcherTest, LossesOnAContendedLinkStartNoDetour) {
   plane_.loss_probability = 0.05;
   std::vector<Future<Outcome>> outcomes;
   for (uint32_t source = 1; source < kFetcherCount; ++source)

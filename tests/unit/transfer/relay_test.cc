@@ -224,7 +224,7 @@ TEST_F(DistantReaderTest, ReadsFromTheHoldersIfTheOtherReadersHaveLeft) {
 }
 
 // The parameter is the index of the holder that the test impairs.
-class LoneReaderTest : public testing::WithParamInterface<uint32_t>, public RelayFixture {
+class SingleReaderTest : public testing::WithParamInterface<uint32_t>, public RelayFixture {
  protected:
   bool IsReadWithin(Duration duration) {
     RelayNode& reader = nodes_[kHolderCount];
@@ -234,20 +234,20 @@ class LoneReaderTest : public testing::WithParamInterface<uint32_t>, public Rela
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Holders, LoneReaderTest, testing::Range(0U, kHolderCount));
+INSTANTIATE_TEST_SUITE_P(Holders, SingleReaderTest, testing::Range(0U, kHolderCount));
 
-TEST_P(LoneReaderTest, AddsTheRatesOfTheHolders) {
+TEST_P(SingleReaderTest, AddsTheRatesOfTheHolders) {
   nodes_[kHolderCount].transfer.SetLinkRate(10 * kLinkRate);
   nodes_[GetParam()].transfer.SetLinkRate(3 * kLinkRate);
   EXPECT_TRUE(IsReadWithin(kTransferTime / 4 * 11 / 10));
 }
 
-TEST_P(LoneReaderTest, DoesNotWaitForTheLastChunkOfASlowHolder) {
+TEST_P(SingleReaderTest, DoesNotWaitForTheLastChunkOfASlowHolder) {
   nodes_[GetParam()].transfer.SetLinkRate(kLinkRate / 1000);
   EXPECT_TRUE(IsReadWithin(kTransferTime * 11 / 10));
 }
 
-TEST_P(LoneReaderTest, FetchesTheChunksOfAFrozenHolderFromTheOther) {
+TEST_P(SingleReaderTest, FetchesTheChunksOfAFrozenHolderFromTheOther) {
   network_.PauseNode(NodeId{GetParam()});
   EXPECT_TRUE(IsReadWithin(kTransferTime * 11 / 10));
 }

@@ -92,7 +92,7 @@ Task<> PinResolver::ResolvePins(const std::set<ObjectId>* inputs) {
 
 Task<> PinResolver::ResolveBatch(const std::vector<PinRow>& pins) {
   const ShardState& state = context_.state();
-  std::map<GroupId, ResolvePinsRequest> requests;
+  std::map<RaftGroupId, ResolvePinsRequest> requests;
   for (const PinRow& pin : pins) {
     const VersionId id = state.catalog().FindObject(table_.GetCurrentId(pin.input)).value();
     if (state.catalog().IsDetached(id)) retired_inputs_.insert(pin.input);

@@ -135,7 +135,7 @@ Task<JobResult> RecipeWorkerPool::AwaitRegeneration(const RegenerateRequest& req
   co_return JobResult();
 }
 
-void RecipeWorkerPool::OfferDependent(const RecipeJob& job, GroupId output_shard) {
+void RecipeWorkerPool::OfferDependent(const RecipeJob& job, RaftGroupId output_shard) {
   if (verifier_.OfferDependent(job, output_shard)) job_added_.NotifyAll();
 }
 

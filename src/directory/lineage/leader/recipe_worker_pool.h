@@ -38,7 +38,7 @@ class RecipeWorkerPool {
 
   // Adds the regeneration unless it exists, and waits for its result for one report interval.
   Task<JobResult> AwaitRegeneration(const RegenerateRequest& request);
-  void OfferDependent(const RecipeJob& job, GroupId output_shard);
+  void OfferDependent(const RecipeJob& job, RaftGroupId output_shard);
   void OfferSample(const SampleNotice& notice);
   Task<RecipeAssessment> AssessRecipe(const AssessRecipeRequest& request);
 

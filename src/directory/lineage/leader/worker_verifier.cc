@@ -75,7 +75,7 @@ void WorkerVerifier::DescribeWorkers(RecipeStatus& status) const {
 }
 
 // One shard's oldest dependent stays the reference for as long as that shard has any.
-bool WorkerVerifier::OfferDependent(const RecipeJob& job, GroupId output_shard) {
+bool WorkerVerifier::OfferDependent(const RecipeJob& job, RaftGroupId output_shard) {
   Stream* stream = OpenStream(job.GetStream());
   if (stream == nullptr) return false;
   const bool is_first = !stream->reference;

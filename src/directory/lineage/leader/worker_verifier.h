@@ -39,7 +39,7 @@ class WorkerVerifier {
   void DescribeWorkers(RecipeStatus& status) const;
 
   // These return true if the stream had no reference, so that idle workers may now have a check.
-  bool OfferDependent(const RecipeJob& job, GroupId output_shard);
+  bool OfferDependent(const RecipeJob& job, RaftGroupId output_shard);
   bool OfferOutput(const RecipeJob& job, ClientId producer);
   // Returns the check that `worker` should run now, or null.
   const RecipeJob* TakeCheck(const WorkerEntry& worker);
@@ -57,8 +57,8 @@ class WorkerVerifier {
  private:
   struct Reference {
     RecipeJob job;
-    std::optional<GroupId> dependent_shard;  // Set if the version relies on the recipe.
-    std::optional<ClientId> producer;        // Set otherwise.
+    std::optional<RaftGroupId> dependent_shard;  // Set if the version relies on the recipe.
+    std::optional<ClientId> producer;            // Set otherwise.
   };
 
   // One worker's checks of one stream.

@@ -25,10 +25,10 @@ uint64_t EstimateMemory(const Lineage& lineage) {
   return byte_count;
 }
 
-const LineageTable::OutputGroups& LineageTable::GetDependents(const std::string& recipe) const {
-  static const OutputGroups kNoGroups;
+const LineageTable::OutputSets& LineageTable::GetDependents(const std::string& recipe) const {
+  static const OutputSets kNoOutputs;
   const auto entry = dependents_.find(recipe);
-  return entry == dependents_.end() ? kNoGroups : entry->second;
+  return entry == dependents_.end() ? kNoOutputs : entry->second;
 }
 
 const OutputRow* LineageTable::FindOutput(ObjectId object) const {
@@ -91,11 +91,11 @@ void LineageTable::EraseOutput(ObjectId object) {
   for (const ObjectId former_object : row.former_objects) output_ids_.erase(former_object);
   memory_bytes_ -= EstimateMemory(row);
   if (!ReliesOnWorkers(row)) return;
-  OutputGroups& groups = dependents_[row.lineage.recipe];
-  const auto group = groups.find({row.stream, row.pins.replica_count, row.state});
-  group->second.erase({row.commit_time, row.object});
-  if (group->second.empty()) groups.erase(group);
-  if (groups.empty()) dependents_.erase(row.lineage.recipe);
+  OutputSets& output_sets = dependents_[row.lineage.recipe];
+  const auto output_set = output_sets.find({row.stream, row.pins.replica_count, row.state});
+  output_set->second.erase({row.commit_time, row.object});
+  if (output_set->second.empty()) output_sets.erase(output_set);
+  if (output_sets.empty()) dependents_.erase(row.lineage.recipe);
 }
 
 void LineageTable::AddPin(const PinRow& row) {

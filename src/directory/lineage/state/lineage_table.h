@@ -93,12 +93,12 @@ class LineageTable {
   using PinTable = SnapshotTable<RowId, PinRow>;
   using RecipeMap = std::map<std::string, RecipeRow>;
 
-  struct GroupKey {
+  struct OutputSetKey {
     std::string stream;
     uint32_t replica_count = 0;  // For which the pins stand.
     OutputState state = OutputState::kDependent;
 
-    auto operator<=>(const GroupKey&) const = default;
+    auto operator<=>(const OutputSetKey&) const = default;
   };
 
   struct Dependent {
@@ -108,14 +108,14 @@ class LineageTable {
     auto operator<=>(const Dependent&) const = default;
   };
 
-  using OutputGroups = std::map<GroupKey, std::set<Dependent>>;  // No set is empty.
+  using OutputSets = std::map<OutputSetKey, std::set<Dependent>>;  // No set is empty.
 
   const OutputTable& outputs() const { return outputs_; }
   const PinTable& pins() const { return pins_; }
   const std::map<PinKey, RowId>& pin_index() const { return pin_index_; }
   // By recipe. Omits independent outputs, and those whose regeneration has failed.
-  const std::map<std::string, OutputGroups>& dependents() const { return dependents_; }
-  const OutputGroups& GetDependents(const std::string& recipe) const;
+  const std::map<std::string, OutputSets>& dependents() const { return dependents_; }
+  const OutputSets& GetDependents(const std::string& recipe) const;
   const RecipeMap& recipes() const { return recipes_; }
   RecipeMap& recipes() { return recipes_; }
   uint64_t memory_bytes() const { return memory_bytes_; }
@@ -160,7 +160,7 @@ class LineageTable {
   RecipeMap recipes_;
   boost::unordered_flat_map<ObjectId, RowId> output_ids_;
   std::map<PinKey, RowId> pin_index_;
-  std::map<std::string, OutputGroups> dependents_;
+  std::map<std::string, OutputSets> dependents_;
   uint64_t memory_bytes_ = 0;
 };
 

@@ -7,7 +7,7 @@
 
 #include "base/errors.h"
 #include "base/scope_exit.h"
-#include "directory/runs/leader/name_census.h"
+#include "directory/runs/leader/name_statistics.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -162,10 +162,11 @@ Task<Result<Reply>> RunCoordinator::RunTransaction(
 
 RunCoordinator::Transaction RunCoordinator::ReadRecord(const std::string& stream) const {
   const ShardState& state = context_.state();
-  return {stream, state.map().epoch, state.map().GetStream(stream),
-          state.runs().GetStream(stream).decided_record,
-          std::ranges::min_element(context_.view().map().shards, {}, &GroupPlacement::generation)
-              ->generation};
+  return {
+      stream, state.map().epoch, state.map().GetStream(stream),
+      state.runs().GetStream(stream).decided_record,
+      std::ranges::min_element(context_.view().map().shards, {}, &RaftGroupPlacement::generation)
+          ->generation};
 }
 
 Task<Status> RunCoordinator::SyncShards(Transaction& transaction, int64_t start_after_step) {

@@ -42,7 +42,7 @@ Task<Result<SyncRunRecordReply>> RunParticipant::SyncRecord(SyncRunRecordRequest
       .has_versions = context_.state().catalog().CountVersions(request.stream) > 0,
       .is_derived = runs.is_derived,
       .last_deleted_run = table.GetLastDeletedRun(request.stream),
-      .census = runs.census};
+      .name_statistics = runs.name_statistics};
   if (runs.record.revision > request.record.revision) reply.newer_record = runs.record;
   const StreamEntry& settings = context_.state().map().GetStream(request.stream);
   if (settings.state == StreamState::kClosed) reply.closure_epoch = settings.closure_epoch;
@@ -57,7 +57,7 @@ Task<Result<SyncRunRecordReply>> RunParticipant::SyncRecord(SyncRunRecordRequest
 }
 
 Task<Status> RunParticipant::RetireRolledBackVersions(const Rollback& rollback) {
-  const GroupId shard = context_.shard();
+  const RaftGroupId shard = context_.shard();
   for (const std::string& pattern : rollback.patterns) {
     RetireAfterStepRequest request{shard, pattern, rollback.step.value_or(kMinStep),
                                    rollback.log_times.at(ToInteger(shard))};
@@ -113,8 +113,9 @@ Task<Result<CountPublishersRequest::Reply>> RunParticipant::CountPublishers(
     if (const std::optional<int64_t> step = state.runs().FindLowestPublishedStep(name)) {
       counts.lowest_step = std::min(*step, counts.lowest_step.value_or(kMaxStep));
     }
-    visit_count += (kNameVisitCost + request.steps.size()) *
-                   (1 + row.details->old_steps->run_count / NumberHistory::kMaxRunCount);
+    visit_count +=
+        (kNameVisitCost + request.steps.size()) *
+        (1 + row.details->old_steps->progression_count / NumberHistory::kMaxProgressionCount);
     if (visit_count >= StepCounter::kSliceSize) counts.last_name = text;
     return counts.last_name.empty();
   });

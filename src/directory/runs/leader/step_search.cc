@@ -154,7 +154,7 @@ Task<Result<PublisherCounts>> StepSearch::CountPublishers(std::string stream,
   std::vector<Task<Status>> tasks;
   const std::vector<std::string> patterns = MakeStreamPatterns(stream);
   const ClusterMap& map = context_.state().map();
-  for (GroupId shard{}; ToInteger(shard) < map.shards.size(); shard = GetSuccessor(shard)) {
+  for (RaftGroupId shard{}; ToInteger(shard) < map.shards.size(); shard = GetSuccessor(shard)) {
     for (const std::string& pattern : patterns) {
       if (map.CanMatch(pattern, shard))
         tasks.push_back(AddPublishers({shard, pattern, steps, {}, lists_names}, total));
@@ -249,7 +249,7 @@ Status StepSearch::CheckRecoveryLostNoStep(std::string_view pattern, const Outco
     return {ErrorCode::kUnavailable, "the shard's leader has not received the map"};
   }
   RecoveryGeneration generation{};
-  for (GroupId shard{}; ToInteger(shard) < map.shards.size(); shard = GetSuccessor(shard)) {
+  for (RaftGroupId shard{}; ToInteger(shard) < map.shards.size(); shard = GetSuccessor(shard)) {
     if (map.CanMatch(pattern, shard))
       generation = std::max(generation, map.GetPlacement(shard).generation);
   }
@@ -273,8 +273,8 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchVerifiedSteps(Query query) {
     ROSTRUM_CO_RETURN_IF_ERROR(outcome);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await AddInputHolders(query, *outcome));
     if (!outcome->is_decided) co_return outcome;
-    StepLossJudge judge(context_);
-    outcome->revocable_loss = co_await judge.FindRevocableLoss(
+    StepLossChecker loss_checker(context_);
+    outcome->revocable_loss = co_await loss_checker.FindRevocableLoss(
         outcome->lost_steps, query.loss_policy == LossPolicy::kAccept);
     if (outcome->revocable_loss || outcome->holders.empty()) co_return outcome;
     std::set<NodeId> nodes = co_await FindUnresponsiveNodes(outcome->holders);

@@ -12,7 +12,7 @@
 #include "base/future.h"
 #include "cluster/leader_client.h"
 #include "directory/leader_context.h"
-#include "directory/runs/leader/step_loss_judge.h"
+#include "directory/runs/leader/step_loss_checker.h"
 #include "protocol/run_messages.h"
 
 namespace rostrum {
@@ -26,7 +26,7 @@ class StepSearch {
     std::optional<int64_t> step;       // The newest one that can be read, or regenerated.
     std::optional<int64_t> lost_step;  // The newest higher one that is complete with lost versions.
     // Set if the loss of a higher step is not final, and the LossPolicy is kFail. See
-    // StepLossJudge.
+    // StepLossChecker.
     Status loss_error;
     Status recovery_error;  // kLost if there is no `step`, but a recovery may have lost one.
   };

@@ -28,7 +28,7 @@ uint64_t EstimateMemory(const RunTable::StreamMap::value_type& entry) {
   return EstimateEntryMemory(stream) + kStreamRunsBytes + runs.runs.size() * kStartedRunBytes +
          runs.rollbacks.size() * rollback_bytes +
          (runs.pending_steps.size() + runs.incomplete_steps.size() +
-          runs.census.completion_counts.size() + runs.census.late_counts.size()) *
+          runs.name_statistics.completion_counts.size() + runs.name_statistics.late_counts.size()) *
              kTreeNodeBytes +
          runs.complete_steps.size() * sizeof(int64_t);
 }
@@ -229,7 +229,7 @@ void RunTable::AdoptRecord(const std::string& stream, const RunRecord& record,
     runs.runs.push_back({record.run, time_});
     runs.pending_steps.clear();
     runs.complete_steps.clear();
-    runs.census = {};
+    runs.name_statistics = {};
     std::set<int64_t>& steps = runs.incomplete_steps;
     steps.erase(steps.lower_bound(record.run.resume_step.value_or(kMinStep)), steps.end());
   }
@@ -238,7 +238,7 @@ void RunTable::AdoptRecord(const std::string& stream, const RunRecord& record,
     runs.runs.back().definition = record.run;
   if (record.run.observed_name_count == 0 &&
       record.newest_complete_step > runs.record.newest_complete_step)
-    runs.census.completion_counts.clear();
+    runs.name_statistics.completion_counts.clear();
   if (record.run.id == 0 && record.incomplete_steps.empty()) runs.incomplete_steps.clear();
   for (const int64_t step : record.incomplete_steps) {
     if (HasLiveVersion(stream, step)) runs.incomplete_steps.insert(step);
@@ -324,7 +324,8 @@ void RunTable::DecidePendingSteps(const std::string& stream, StreamRuns& runs) c
     const auto [step, name_count] = *pending.begin();
     pending.erase(pending.begin());
     if (std::ranges::binary_search(runs.record.completed_steps, step)) {
-      if (rules_ >= ShardRules::kRelease4) runs.census.completion_counts[step] = name_count;
+      if (rules_ >= ShardRules::kRelease4)
+        runs.name_statistics.completion_counts[step] = name_count;
     } else if (HasLiveVersion(stream, step)) {
       incomplete.insert(incomplete.end(), step);
     }
@@ -369,7 +370,7 @@ Status RunTable::CheckCommit(const CommitRequest& request, std::optional<NameId>
   }
   const NameRow* row = name_id ? &catalog_.GetName(*name_id) : nullptr;
   if (row != nullptr && row->details->record_revision >= run.revision &&
-      row->steps.GetRunCount() > 0) {
+      row->steps.GetProgressionCount() > 0) {
     ROSTRUM_RETURN_IF_ERROR(CheckStepExceeds(
         request, name_id, static_cast<int64_t>(row->steps.GetLastNumber()), "its last step in"));
   }
@@ -451,12 +452,12 @@ void RunTable::CountName(VersionId id, bool has_earlier_step, StreamRuns& runs) 
   const RunDefinition& run = runs.record.run;
   RunId& recurring_run = catalog_.GetMutableName(row.name).details.GetMutableValue().recurring_run;
   if (has_earlier_step && std::exchange(recurring_run, run.id) != run.id)
-    ++runs.census.recurring_name_count;
+    ++runs.name_statistics.recurring_name_count;
   // After a rollback or a recovery, the put may replace one that the step's completion has counted.
   if (std::ranges::binary_search(runs.complete_steps, row.step) &&
       row.step <= GetRollbackStep(catalog_.GetName(row.name).name(), run.revision) &&
       GetRecoveryGeneration(map_.epoch) <= GetRecoveryGeneration(run.revision)) {
-    ++runs.census.late_counts[row.step];
+    ++runs.name_statistics.late_counts[row.step];
   }
 }
 
@@ -486,8 +487,8 @@ bool RunTable::IsBelowFloor(VersionId id, uint64_t keep_steps) const {
 }
 
 bool RunTable::IsAwaitingRepeat(const NameRow& name, int64_t step) const {
-  const bool has_passed_step =
-      name.steps.GetRunCount() > 0 && static_cast<int64_t>(name.steps.GetLastNumber()) >= step;
+  const bool has_passed_step = name.steps.GetProgressionCount() > 0 &&
+                               static_cast<int64_t>(name.steps.GetLastNumber()) >= step;
   return std::ranges::any_of(GetStream(name.name()).rollbacks, [&](const Rollback& rollback) {
     return step > rollback.step &&
            (name.details->record_revision < rollback.revision || !has_passed_step) &&

@@ -48,7 +48,7 @@ struct StreamRuns {
   std::optional<Duration> imported_recovery_time;
   // While an import is unfinished, the log time of its last reservation. Only on the home shard.
   std::optional<Duration> import_renewal_time;
-  NameCensus census;
+  NameStatistics name_statistics;
 
   // `generation` is that of the stream's latest recovery in this space, or 0.
   bool HasRunBeforeRecovery(RecoveryGeneration generation) const {

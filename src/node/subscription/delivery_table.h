@@ -22,7 +22,7 @@ namespace rostrum {
 //
 // They do not for a "detached" event, whose name has gone to another member or has not come back
 // since the client changed its node. Such an event counts only towards `max_in_flight`.
-class DeliveryLedger {
+class DeliveryTable {
  public:
   struct HeldEvent {
     std::string name;
@@ -30,10 +30,10 @@ class DeliveryLedger {
     TimePoint delivery_time;
   };
 
-  DeliveryLedger(EventLoop& loop, const GroupTunables& tunables)
+  DeliveryTable(EventLoop& loop, const GroupTunables& tunables)
       : loop_(loop), tunables_(tunables), meter_(tunables.averaging_time) {}
 
-  // Otherwise the ledger forgets the oldest events of a member that holds very many.
+  // Otherwise the delivery table forgets the oldest events of a member that holds very many.
   void TrackAllDeliveries() { tracks_all_deliveries_ = true; }
   // Otherwise ForgetName leaves no detached events.
   void TrackDetachedEvents() { tracks_detached_events_ = true; }

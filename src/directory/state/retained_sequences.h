@@ -9,7 +9,7 @@ namespace rostrum {
 
 // What keeps the answers for a name's integer sequences right after a rollback that reaches beyond
 // its SequenceSteps. Snapshots and archives store it, so only append to its fields.
-struct SurvivingIntegers {
+struct RetainedSequences {
   // The integers up to `max_number`, at a rollback to `step`.
   struct Bound {
     uint64_t max_number = 0;

@@ -1,4 +1,4 @@
-#include "node/subscription/delivery_ledger.h"
+#include "node/subscription/delivery_table.h"
 
 #include <algorithm>
 #include <limits>
@@ -13,16 +13,16 @@ constexpr size_t kMaxListedDeliveryCount = 1024;
 
 }  // namespace
 
-void DeliveryLedger::RecordDelivery(const ShardEvent& event, bool is_first_of_poll) {
+void DeliveryTable::RecordDelivery(const ShardEvent& event, bool is_first_of_poll) {
   AddDelivery(event, ++sequence_, /*is_restored=*/false);
   if (is_first_of_poll) certain_sequence_ = sequence_;
 }
 
-void DeliveryLedger::RestoreDelivery(const ShardEvent& event) {
+void DeliveryTable::RestoreDelivery(const ShardEvent& event) {
   AddDelivery(event, sequence_, /*is_restored=*/true);
 }
 
-void DeliveryLedger::AddDelivery(const ShardEvent& event, uint64_t sequence, bool is_restored) {
+void DeliveryTable::AddDelivery(const ShardEvent& event, uint64_t sequence, bool is_restored) {
   if (!tracks_all_deliveries_ && deliveries_.size() >= kMaxTrackedDeliveryCount) {
     EraseDelivery(deliveries_by_sequence_.begin()->second);
   }
@@ -35,21 +35,20 @@ void DeliveryLedger::AddDelivery(const ShardEvent& event, uint64_t sequence, boo
     deliveries_by_sequence_.emplace_hint(deliveries_by_sequence_.end(), sequence, delivery);
 }
 
-DeliveryLedger::DeliveryMap::iterator DeliveryLedger::EraseDelivery(
-    DeliveryMap::iterator delivery) {
+DeliveryTable::DeliveryMap::iterator DeliveryTable::EraseDelivery(DeliveryMap::iterator delivery) {
   auto entry = deliveries_by_sequence_.lower_bound(delivery->second.sequence);
   while (entry->second != delivery) ++entry;
   deliveries_by_sequence_.erase(entry);
   return deliveries_.erase(delivery);
 }
 
-const DeliveryLedger::Delivery* DeliveryLedger::FindFirstDelivery(const std::string& name) const {
+const DeliveryTable::Delivery* DeliveryTable::FindFirstDelivery(const std::string& name) const {
   const auto delivery = deliveries_.lower_bound({name, 0});
   return delivery != deliveries_.end() && delivery->first.first == name ? &delivery->second
                                                                         : nullptr;
 }
 
-void DeliveryLedger::RecordAcknowledgements(const std::vector<AckNotice>& notices) {
+void DeliveryTable::RecordAcknowledgements(const std::vector<AckNotice>& notices) {
   size_t event_count = 0;
   for (const AckNotice& notice : notices) {
     event_count += CompleteDeliveries(notice.name, {0, notice.floor});
@@ -65,7 +64,7 @@ void DeliveryLedger::RecordAcknowledgements(const std::vector<AckNotice>& notice
   meter_.RecordCompletion(static_cast<double>(event_count), acknowledgement_time_);
 }
 
-size_t DeliveryLedger::CompleteDeliveries(const std::string& name, VersionRange range) {
+size_t DeliveryTable::CompleteDeliveries(const std::string& name, VersionRange range) {
   size_t event_count = 0;
   for (auto delivery = deliveries_.lower_bound({name, range.first});
        delivery != deliveries_.end() && delivery->first.first == name &&
@@ -80,8 +79,8 @@ size_t DeliveryLedger::CompleteDeliveries(const std::string& name, VersionRange 
   return event_count;
 }
 
-std::vector<FailedDelivery> DeliveryLedger::TakeBackDeliveries(const std::string& name,
-                                                               Version version) {
+std::vector<FailedDelivery> DeliveryTable::TakeBackDeliveries(const std::string& name,
+                                                              Version version) {
   detached_events_.erase(detached_events_.lower_bound({name, version}),
                          detached_events_.upper_bound({name, std::numeric_limits<Version>::max()}));
   std::vector<FailedDelivery> failures;
@@ -98,7 +97,7 @@ std::vector<FailedDelivery> DeliveryLedger::TakeBackDeliveries(const std::string
   return failures;
 }
 
-void DeliveryLedger::ForgetName(const std::string& name) {
+void DeliveryTable::ForgetName(const std::string& name) {
   auto delivery = deliveries_.lower_bound({name, 0});
   while (delivery != deliveries_.end() && delivery->first.first == name) {
     if (tracks_detached_events_) detached_events_.insert(*delivery);
@@ -108,8 +107,8 @@ void DeliveryLedger::ForgetName(const std::string& name) {
   kept_names_.erase(name);
 }
 
-bool DeliveryLedger::IsInFlight(const std::string& name, Version version,
-                                uint32_t delivery_count) const {
+bool DeliveryTable::IsInFlight(const std::string& name, Version version,
+                               uint32_t delivery_count) const {
   for (const DeliveryMap* events : {&deliveries_, &detached_events_}) {
     const auto entry = events->find({name, version});
     if (entry != events->end()) return entry->second.delivery_count <= delivery_count;
@@ -117,29 +116,29 @@ bool DeliveryLedger::IsInFlight(const std::string& name, Version version,
   return false;
 }
 
-void DeliveryLedger::AddDetachedEvent(const InFlightEvent& event) {
+void DeliveryTable::AddDetachedEvent(const InFlightEvent& event) {
   detached_events_[{event.name, event.version}] = {.time = loop_.GetTime(),
                                                    .delivery_count = event.delivery_count,
                                                    .is_lost = event.is_lost,
                                                    .epoch = event.epoch};
 }
 
-void DeliveryLedger::RemoveDetachedEvent(const InFlightEvent& event) {
+void DeliveryTable::RemoveDetachedEvent(const InFlightEvent& event) {
   detached_events_.erase({event.name, event.version});
 }
 
-void DeliveryLedger::ExpireDetachedEvents(Duration min_age) {
+void DeliveryTable::ExpireDetachedEvents(Duration min_age) {
   std::erase_if(detached_events_, [&](const DeliveryMap::value_type& entry) {
     return loop_.HasPassed(AddTimeout(entry.second.time, min_age));
   });
 }
 
-InFlightEvent DeliveryLedger::MakeInFlightEvent(const DeliveryMap::value_type& entry) {
+InFlightEvent DeliveryTable::MakeInFlightEvent(const DeliveryMap::value_type& entry) {
   const auto& [key, delivery] = entry;
   return {key.first, key.second, delivery.epoch, delivery.delivery_count, delivery.is_lost};
 }
 
-std::vector<InFlightEvent> DeliveryLedger::ListNextDetachedEvents(size_t max_count) {
+std::vector<InFlightEvent> DeliveryTable::ListNextDetachedEvents(size_t max_count) {
   std::vector<InFlightEvent> events;
   auto entry = detached_events_.lower_bound(next_detached_key_);
   for (; events.size() < std::min(max_count, detached_events_.size()); ++entry) {
@@ -150,7 +149,7 @@ std::vector<InFlightEvent> DeliveryLedger::ListNextDetachedEvents(size_t max_cou
   return events;
 }
 
-std::vector<InFlightEvent> DeliveryLedger::ListInFlightEvents() const {
+std::vector<InFlightEvent> DeliveryTable::ListInFlightEvents() const {
   std::vector<InFlightEvent> events;
   for (const DeliveryMap* entries : {&detached_events_, &deliveries_}) {
     for (const auto& entry : *entries | std::views::take(kMaxListedInFlightCount - events.size())) {
@@ -160,17 +159,17 @@ std::vector<InFlightEvent> DeliveryLedger::ListInFlightEvents() const {
   return events;
 }
 
-void DeliveryLedger::UpdateBusyTime(bool has_other_work) {
+void DeliveryTable::UpdateBusyTime(bool has_other_work) {
   meter_.SetBusy(has_other_work || !deliveries_.empty(), loop_.GetTime());
 }
 
-std::optional<DeliveryLedger::HeldEvent> DeliveryLedger::FindOldestEvent() const {
+std::optional<DeliveryTable::HeldEvent> DeliveryTable::FindOldestEvent() const {
   if (deliveries_.empty()) return std::nullopt;
   const auto& [key, delivery] = *deliveries_by_sequence_.begin()->second;
   return HeldEvent{key.first, key.second, delivery.time};
 }
 
-std::optional<DeliveryLedger::HeldEvent> DeliveryLedger::FindLaggingName(Duration min_age) const {
+std::optional<DeliveryTable::HeldEvent> DeliveryTable::FindLaggingName(Duration min_age) const {
   constexpr size_t kMaxInspectedCount = 64;
   for (const auto& [sequence, delivery] :
        deliveries_by_sequence_ | std::views::take(kMaxInspectedCount)) {
@@ -184,7 +183,7 @@ std::optional<DeliveryLedger::HeldEvent> DeliveryLedger::FindLaggingName(Duratio
   return std::nullopt;
 }
 
-std::vector<FailedDelivery> DeliveryLedger::ListCertainDeliveries() const {
+std::vector<FailedDelivery> DeliveryTable::ListCertainDeliveries() const {
   std::vector<FailedDelivery> failures;
   for (const auto& [sequence, delivery] : deliveries_by_sequence_) {
     if (sequence > certain_sequence_ || failures.size() >= kMaxListedDeliveryCount) break;
@@ -196,7 +195,7 @@ std::vector<FailedDelivery> DeliveryLedger::ListCertainDeliveries() const {
   return failures;
 }
 
-void DeliveryLedger::SetWithheld(const std::string& name, bool is_withheld) {
+void DeliveryTable::SetWithheld(const std::string& name, bool is_withheld) {
   if (is_withheld) {
     withheld_times_.try_emplace(name, loop_.GetTime());
   } else {
@@ -204,12 +203,12 @@ void DeliveryLedger::SetWithheld(const std::string& name, bool is_withheld) {
   }
 }
 
-void DeliveryLedger::ForgetWithheldNames(const std::function<bool(const std::string&)>& filter) {
+void DeliveryTable::ForgetWithheldNames(const std::function<bool(const std::string&)>& filter) {
   std::erase_if(withheld_times_, [&](const auto& entry) { return filter(entry.first); });
 }
 
 // The median ignores the long time that follows a pause of the producers.
-Duration DeliveryLedger::GetUsualHoldTime() const {
+Duration DeliveryTable::GetUsualHoldTime() const {
   if (completed_count_ == 0) return tunables_.max_queue_time / 2;
   auto hold_times = hold_times_;
   const size_t count = std::min<size_t>(completed_count_, hold_times.size());
@@ -217,11 +216,11 @@ Duration DeliveryLedger::GetUsualHoldTime() const {
   return std::max(hold_times[count / 2], tunables_.min_gain);
 }
 
-Duration DeliveryLedger::GetKeepTime() const {
+Duration DeliveryTable::GetKeepTime() const {
   return std::max(tunables_.averaging_time, 8 * GetUsualHoldTime());
 }
 
-std::vector<std::string> DeliveryLedger::TakeOverdueNames() {
+std::vector<std::string> DeliveryTable::TakeOverdueNames() {
   const TimePoint now = loop_.GetTime();
   const Duration max_hold_time =
       FromSeconds(tunables_.overdue_factor * ToSeconds(GetUsualHoldTime()));
@@ -246,7 +245,7 @@ std::vector<std::string> DeliveryLedger::TakeOverdueNames() {
   return names;
 }
 
-void DeliveryLedger::DescribeState(MemberState& state) const {
+void DeliveryTable::DescribeState(MemberState& state) const {
   const TimePoint now = loop_.GetTime();
   state.held_count = deliveries_.size();
   state.min_hold_time = min_hold_time_;

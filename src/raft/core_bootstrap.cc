@@ -1,4 +1,4 @@
-// The part of Core that founds a group, for the first time or in a new RecoveryGeneration.
+// The part of Core that bootstraps a group, for the first time or in a new RecoveryGeneration.
 #include <algorithm>
 #include <limits>
 #include <utility>
@@ -22,19 +22,19 @@ MemberSummary Core::Summarize() const {
 void Core::Bootstrap(TimePoint now) {
   now_ = now;
   if (GetVotingPosition() != LogPosition{} || leader_node_) return;
-  founding_configuration_ = MakeFoundingConfiguration();
+  bootstrap_configuration_ = MakeBootstrapConfiguration();
   StartPreVote();
 }
 
-void Core::Refound(std::optional<Bytes> first_command, TimePoint now) {
+void Core::Rebootstrap(std::optional<Bytes> first_command, TimePoint now) {
   now_ = now;
   const RecoveryGeneration generation = state_.placement.generation;
   if (GetRecoveryGeneration(term()) != generation || GetLogGeneration() == generation ||
-      leader_node_ || refounding_payload_) {
+      leader_node_ || rebootstrap_payload_) {
     return;
   }
-  founding_configuration_ = MakeFoundingConfiguration();
-  refounding_payload_ = first_command ? Entry::Payload(std::move(*first_command)) : NoOperation{};
+  bootstrap_configuration_ = MakeBootstrapConfiguration();
+  rebootstrap_payload_ = first_command ? Entry::Payload(std::move(*first_command)) : NoOperation{};
   deadline_ = now;
 }
 
@@ -54,11 +54,11 @@ void Core::SetPlacement(Placement placement) {
   if (term() < first_term) EnterTerm(first_term);
 }
 
-bool Core::IsFounding() const {
-  return founding_configuration_ && (refounding_payload_ || !HasLog());
+bool Core::IsBootstrapping() const {
+  return bootstrap_configuration_ && (rebootstrap_payload_ || !HasLog());
 }
 
-Configuration Core::MakeFoundingConfiguration() const {
+Configuration Core::MakeBootstrapConfiguration() const {
   ROSTRUM_CHECK(state_.placement.Contains(self().node));
   Configuration configuration;
   for (const NodeId node : state_.placement.voters) configuration.voters.push_back({node});

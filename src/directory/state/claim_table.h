@@ -14,7 +14,7 @@ namespace rostrum {
 // A shard's decisions against the claims of live incarnations (I3): the claims that it will never
 // accept, and the drops that their holders have not confirmed. Every ReplicaId argument must belong
 // to the live incarnation of its node.
-class ClaimLedger {
+class ClaimTable {
  public:
   struct Fence {
     Generation floor{};  // Every lower generation is fenced.

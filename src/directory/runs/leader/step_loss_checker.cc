@@ -1,4 +1,4 @@
-#include "directory/runs/leader/step_loss_judge.h"
+#include "directory/runs/leader/step_loss_checker.h"
 
 #include <fmt/ranges.h>
 
@@ -25,7 +25,7 @@ std::string JoinHolderNames(std::vector<std::string> names) {
 
 }  // namespace
 
-Task<std::optional<RevocableLoss>> StepLossJudge::FindRevocableLoss(
+Task<std::optional<RevocableLoss>> StepLossChecker::FindRevocableLoss(
     const std::vector<LostStep>& steps, bool accepts_loss) {
   std::map<NodeId, std::vector<ObjectId>> objects_by_holder;
   for (const LostStep& step : steps) {
@@ -62,8 +62,8 @@ Task<std::optional<RevocableLoss>> StepLossJudge::FindRevocableLoss(
   co_return std::nullopt;
 }
 
-Task<StepLossJudge::HolderReply> StepLossJudge::AskHolder(NodeId node,
-                                                          std::vector<ObjectId> objects) {
+Task<StepLossChecker::HolderReply> StepLossChecker::AskHolder(NodeId node,
+                                                              std::vector<ObjectId> objects) {
   HolderReply reply;
   ProbeCopiesRequest request{std::move(objects), /*includes_unreadable_copies=*/true};
   const Result<std::vector<ObjectId>> undenied_objects = co_await ProbeCopies(node, request);
@@ -90,14 +90,14 @@ Task<StepLossJudge::HolderReply> StepLossJudge::AskHolder(NodeId node,
   co_return reply;
 }
 
-Task<Result<std::vector<ObjectId>>> StepLossJudge::ProbeCopies(NodeId node,
-                                                               const ProbeCopiesRequest& request) {
+Task<Result<std::vector<ObjectId>>> StepLossChecker::ProbeCopies(
+    NodeId node, const ProbeCopiesRequest& request) {
   const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout() / 4);
   return ProbeNode(context_, node, request, deadline);
 }
 
-Status StepLossJudge::DescribeHolders(const LostStep& step,
-                                      const std::map<NodeId, HolderReply>& replies) const {
+Status StepLossChecker::DescribeHolders(const LostStep& step,
+                                        const std::map<NodeId, HolderReply>& replies) const {
   std::vector<std::string> silent_names;
   std::vector<std::string> unreadable_names;
   for (const auto& [node, objects] : step.objects) {

@@ -15,9 +15,9 @@ namespace rostrum::client {
 // Accounts for the asynchronous puts of the whole process, so that none ends silently (I16). At
 // exit it waits for the running ones, and prints the failures that no caller has observed. An
 // `owner` identifies a client. Thread-safe.
-class PutLedger {
+class PutTable {
  public:
-  static PutLedger& GetInstance();
+  static PutTable& GetInstance();
 
   void RecordStart(TimePoint deadline);
   void RecordEnd() { --running_count_; }
@@ -45,7 +45,7 @@ class PutLedger {
   };
   using Failures = std::map<uint64_t, Failure>;  // In the order of their occurrence.
 
-  PutLedger() = default;
+  PutTable() = default;
   // Requires `mutex_`. Does nothing if the entry has been taken.
   void MarkObserved(const void* owner, uint64_t number, uint64_t count);
   void DetachFromParent();

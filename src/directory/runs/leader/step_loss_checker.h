@@ -29,9 +29,9 @@ struct RevocableLoss {
 // Decides whether the loss of a step is final: too many of its versions have only holders that deny
 // the copy or have been removed. Silence, a quarantined copy and an unscanned disk are no denial,
 // however long they last (I20).
-class StepLossJudge {
+class StepLossChecker {
  public:
-  explicit StepLossJudge(const LeaderContext& context) : context_(context) {}
+  explicit StepLossChecker(const LeaderContext& context) : context_(context) {}
 
   // `steps` are newest first. With `accepts_loss`, only the steps that are about to return count.
   Task<std::optional<RevocableLoss>> FindRevocableLoss(const std::vector<LostStep>& steps,

@@ -1,4 +1,4 @@
-#include "node/link/probe_stream.h"
+#include "node/link/probe_flow.h"
 
 #include <algorithm>
 
@@ -13,22 +13,22 @@ constexpr uint64_t kMinPaddingBytes = 12 * kKiB;  // More than a jumbo frame.
 
 }  // namespace
 
-ProbeStream::ProbeStream(Rpc& rpc, NodeId source, uint64_t max_bytes,
-                         std::function<void(uint64_t)> on_bytes)
+ProbeFlow::ProbeFlow(Rpc& rpc, NodeId source, uint64_t max_bytes,
+                     std::function<void(uint64_t)> on_bytes)
     : rpc_(rpc),
       source_(source),
       on_bytes_(std::move(on_bytes)),
       unrequested_bytes_(max_bytes),
       task_ended_(rpc.loop()) {
-  tasks_.Spawn(OpenStream());
+  tasks_.Spawn(OpenFlow());
 }
 
-Task<> ProbeStream::WaitForEnd(TimePoint deadline) {
+Task<> ProbeFlow::WaitForEnd(TimePoint deadline) {
   while (tasks_.GetTaskCount() > 0 && !rpc_.loop().HasPassed(deadline))
     co_await task_ended_.Wait(deadline);
 }
 
-Task<> ProbeStream::OpenStream() {
+Task<> ProbeFlow::OpenFlow() {
   const PaddingRequest request;
   const Result<Bytes> reply = co_await rpc_.Call(source_, request, kNoDeadline);
   has_answered_ = reply.ok();
@@ -37,7 +37,7 @@ Task<> ProbeStream::OpenStream() {
   task_ended_.NotifyAll();
 }
 
-Task<> ProbeStream::RequestPadding() {
+Task<> ProbeFlow::RequestPadding() {
   while (unrequested_bytes_ > 0) {
     const PaddingRequest request{static_cast<uint32_t>(std::clamp<uint64_t>(
         received_bytes_ / kReceivedBytesPerRequestedByte, kMinPaddingBytes, kMaxPaddingBytes))};

@@ -16,7 +16,7 @@ from rostrum.errors import InvalidArgumentError
 SampleKey: TypeAlias = tuple[str, int, int]
 
 
-class SampleLedger:
+class SampleTable:
     """Each yielded key is acknowledged after its commit, or returned by the next epoch.
 
     One thread can commit while another takes batches.

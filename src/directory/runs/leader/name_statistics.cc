@@ -1,4 +1,4 @@
-#include "directory/runs/leader/name_census.h"
+#include "directory/runs/leader/name_statistics.h"
 
 #include <algorithm>
 
@@ -17,12 +17,12 @@ uint64_t CountExcessNames(const RunDefinition& run,
   std::map<int64_t, uint64_t> totals = SumPendingSteps(replies);
   uint64_t name_count = 0;
   for (const SyncRunRecordReply& reply : replies) {
-    name_count += reply.census.recurring_name_count;
-    for (const auto& [step, count] : reply.census.completion_counts) totals[step] += count;
+    name_count += reply.name_statistics.recurring_name_count;
+    for (const auto& [step, count] : reply.name_statistics.completion_counts) totals[step] += count;
   }
   for (const SyncRunRecordReply& reply : replies) {
     // A step that completed before the latest ones had exactly `name_count` names then.
-    for (const auto& [step, count] : reply.census.late_counts)
+    for (const auto& [step, count] : reply.name_statistics.late_counts)
       totals.try_emplace(step, run.name_count).first->second += count;
   }
   for (const auto& [step, count] : totals) name_count = std::max(name_count, count);

@@ -12,11 +12,11 @@ namespace rostrum {
 
 // Admits the puts of every node against the quotas of the streams that hash to this shard. A charge
 // is granted if it fits beside the stream's live versions and its other charges. The charges are
-// soft state of one term. A commit needs its shard's current token, which the ledger renews
+// soft state of one term. A commit needs its shard's current token, which the quota table renews
 // whenever it has forgotten a charge. See journal/quota-across-leader-changes.md.
-class QuotaLedger {
+class QuotaTable {
  public:
-  QuotaLedger(const LeaderContext& context, LeaderClient& leaders)
+  QuotaTable(const LeaderContext& context, LeaderClient& leaders)
       : context_(context),
         leaders_(leaders),
         usage_reader_(context.loop(), context.view(), leaders) {}
@@ -24,7 +24,7 @@ class QuotaLedger {
   Task<Result<uint64_t>> Serve(ChargeQuotaRequest request);
   Task<Result<EmptyReply>> Serve(ReleaseQuotaRequest request);
 
-  // These two concern this shard's commits, for the ledger of any shard.
+  // These two concern this shard's commits, for the quota table of any shard.
   Task<Result<uint64_t>> Serve(RenewQuotaTokenRequest request);
   // Removes the token from `request`, and also the charge if the token is stale. The caller must
   // propose it without suspending.
@@ -43,7 +43,7 @@ class QuotaLedger {
     uint64_t granted_bytes = 0;  // 0 until the charge is granted.
     TimePoint expiry_time;
     uint64_t name_hash = 0;
-    GroupId name_shard{};
+    RaftGroupId name_shard{};
   };
 
   struct IssuedToken {
@@ -68,8 +68,8 @@ class QuotaLedger {
   std::map<std::string, ChargedBytes> streams_;  // Only declared streams have a quota.
   std::map<ObjectId, Charge> charges_;
   TimePoint next_expiry_check_time_;
-  std::map<GroupId, uint64_t> tokens_;            // By the shard that has issued them.
-  std::map<GroupId, IssuedToken> issued_tokens_;  // By the ledger's shard.
+  std::map<RaftGroupId, uint64_t> tokens_;            // By the shard that has issued them.
+  std::map<RaftGroupId, IssuedToken> issued_tokens_;  // By the quota table's shard.
   std::optional<Future<Status>> renewal_;
   TaskGroup renewal_tasks_;
 };

@@ -1,4 +1,4 @@
-#include "directory/quota_ledger.h"
+#include "directory/quota_table.h"
 
 #include "base/errors.h"
 #include "base/hash.h"
@@ -12,7 +12,7 @@ constexpr size_t kMaxChargeCount = 100'000;
 
 }  // namespace
 
-Task<Result<uint64_t>> QuotaLedger::Serve(ChargeQuotaRequest request) {
+Task<Result<uint64_t>> QuotaTable::Serve(ChargeQuotaRequest request) {
   const std::string stream(GetStreamName(request.name));
   const std::optional<uint64_t> max_bytes =
       context_.state().map().GetStream(stream).options.max_bytes;
@@ -22,7 +22,7 @@ Task<Result<uint64_t>> QuotaLedger::Serve(ChargeQuotaRequest request) {
                         request.size, *max_bytes, stream);
   }
   ExpireCharges();
-  const GroupId name_shard = context_.state().map().GetShard(request.name);
+  const RaftGroupId name_shard = context_.state().map().GetShard(request.name);
   if (tokens_.contains(name_shard) && tokens_.at(name_shard) == request.refused_token)
     tokens_.erase(name_shard);
   if (charges_.size() >= kMaxChargeCount && !charges_.contains(request.charge_id)) {
@@ -76,13 +76,13 @@ Task<Result<uint64_t>> QuotaLedger::Serve(ChargeQuotaRequest request) {
   co_return token;
 }
 
-Task<Result<EmptyReply>> QuotaLedger::Serve(ReleaseQuotaRequest request) {
+Task<Result<EmptyReply>> QuotaTable::Serve(ReleaseQuotaRequest request) {
   ReleaseCharge(request.charge_id);
   co_return EmptyReply{};
 }
 
-Task<Result<uint64_t>> QuotaLedger::Serve(RenewQuotaTokenRequest request) {
-  IssuedToken& issued = issued_tokens_[request.ledger_shard];
+Task<Result<uint64_t>> QuotaTable::Serve(RenewQuotaTokenRequest request) {
+  IssuedToken& issued = issued_tokens_[request.quota_shard];
   if (issued.token == 0 || issued.renewal_id != request.renewal_id)
     issued = {request.renewal_id, context_.loop().GenerateRandom() | 1};
   const uint64_t token = issued.token;
@@ -92,7 +92,7 @@ Task<Result<uint64_t>> QuotaLedger::Serve(RenewQuotaTokenRequest request) {
   co_return token;
 }
 
-void QuotaLedger::CheckToken(CommitRequest& request) const {
+void QuotaTable::CheckToken(CommitRequest& request) const {
   const uint64_t token = std::exchange(request.quota_token, 0);
   if (!request.charged_max_bytes) return;
   const auto issued_token =
@@ -101,7 +101,7 @@ void QuotaLedger::CheckToken(CommitRequest& request) const {
     request.charged_max_bytes.reset();
 }
 
-Task<Status> QuotaLedger::AwaitTokens() {
+Task<Status> QuotaTable::AwaitTokens() {
   while (tokens_.size() < context_.view().map().shards.size()) {
     if (!renewal_ || renewal_->IsReady())
       renewal_tasks_.Spawn(ResolveFuture(RenewMissingTokens(), renewal_.emplace(context_.loop())));
@@ -111,13 +111,13 @@ Task<Status> QuotaLedger::AwaitTokens() {
   co_return Status();
 }
 
-Task<Status> QuotaLedger::RenewMissingTokens() {
+Task<Status> QuotaTable::RenewMissingTokens() {
   const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
   const uint64_t renewal_id = context_.loop().GenerateRandom();
   std::vector<RenewQuotaTokenRequest> requests;
   for (uint32_t index = 0; index < context_.view().map().shards.size(); ++index) {
-    if (!tokens_.contains(GroupId{index}))
-      requests.push_back({GroupId{index}, context_.shard(), renewal_id});
+    if (!tokens_.contains(RaftGroupId{index}))
+      requests.push_back({RaftGroupId{index}, context_.shard(), renewal_id});
   }
   std::vector<Task<Result<uint64_t>>> calls;
   calls.reserve(requests.size());
@@ -138,7 +138,7 @@ Task<Status> QuotaLedger::RenewMissingTokens() {
   co_return status;
 }
 
-uint64_t QuotaLedger::GetRunReserve(const std::string& stream, uint64_t max_bytes) const {
+uint64_t QuotaTable::GetRunReserve(const std::string& stream, uint64_t max_bytes) const {
   const RunDefinition& run = context_.state().runs().GetStream(stream).record.run;
   if (run.id == 0 || run.name_count < 2) return 0;
   const StreamOptions& options = context_.state().map().GetStream(stream).options;
@@ -151,7 +151,7 @@ uint64_t QuotaLedger::GetRunReserve(const std::string& stream, uint64_t max_byte
   return std::max(static_cast<uint64_t>(byte_count), max_bytes / 8);
 }
 
-Task<bool> QuotaLedger::IsNameAhead(const ChargeQuotaRequest& request, uint64_t max_bytes) {
+Task<bool> QuotaTable::IsNameAhead(const ChargeQuotaRequest& request, uint64_t max_bytes) {
   const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout() / 4);
   const std::string stream(GetStreamName(request.name));
   const RunRecord& record = context_.state().runs().GetStream(stream).record;
@@ -166,7 +166,7 @@ Task<bool> QuotaLedger::IsNameAhead(const ChargeQuotaRequest& request, uint64_t 
   co_return co_await rostrum::IsNameAhead(leaders_, request.name, criteria, deadline);
 }
 
-void QuotaLedger::ReleaseCharge(ObjectId charge_id) {
+void QuotaTable::ReleaseCharge(ObjectId charge_id) {
   const auto entry = charges_.extract(charge_id);
   if (!entry || entry.mapped().granted_bytes == 0) return;
   const Charge& charge = entry.mapped();
@@ -174,7 +174,7 @@ void QuotaLedger::ReleaseCharge(ObjectId charge_id) {
   charge.stream_bytes->granted_name_hashes.extract(charge.name_hash);
 }
 
-void QuotaLedger::ExpireCharges() {
+void QuotaTable::ExpireCharges() {
   const EventLoop& loop = context_.loop();
   if (!loop.HasPassed(next_expiry_check_time_)) return;
   next_expiry_check_time_ = loop.MakeDeadline(context_.GetFailureTimeout() / 4);

@@ -1,4 +1,4 @@
-"""Stream changes from the shards' logs survive a crash of the recovered controller's founder."""
+"""Stream changes from the shards' logs survive a crash of the controller's bootstrap voter."""
 
 import os
 import subprocess
@@ -19,17 +19,17 @@ ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
 """
 
 
-def test_founder_crash_before_its_first_commit_keeps_retention(start_cluster):
+def test_bootstrap_voter_crash_before_its_first_commit_keeps_retention(start_cluster):
     cluster = start_cluster(10, shards=1, ram="16MB", failure_timeout="20s")
     controller_voters, shard_voters = list_voters(cluster.get_status())
     names = sorted(controller_voters, key=lambda name: (name not in shard_voters, name))
-    founder, *lost_voters = map(cluster.get_node, names)
+    bootstrap_voter, *lost_voters = map(cluster.get_node, names)
     others = [node for node in cluster.nodes if node.name not in controller_voters]
     client = others[0].connect()
     for stream in ("data", "padding"):
         client.create_stream(stream, durability="disk", keep_last=1)
     put_versions(client, "padding")
-    founder.kill()
+    bootstrap_voter.kill()
     client.update_stream("data", keep_last=3)
     payloads = [os.urandom(1000) for _ in range(3)]
     for payload in payloads:
@@ -40,20 +40,20 @@ def test_founder_crash_before_its_first_commit_keeps_retention(start_cluster):
         node.kill()
     library = cluster.directory / "slow_disk.so"
     run_program("gcc", "-shared", "-fPIC", "-o", library, "-xc", "-", input=SLOW_DISK_SOURCE)
-    founder.command_prefix = ["env", f"LD_PRELOAD={library}"]
-    for node in [founder, *others]:
+    bootstrap_voter.command_prefix = ["env", f"LD_PRELOAD={library}"]
+    for node in [bootstrap_voter, *others]:
         node.start(wait=False)
-    for node in [founder, *others]:
+    for node in [bootstrap_voter, *others]:
         node.wait_for_port()
-    arguments = ["recover", "--accept-loss", f"--node={founder.name}", "--timeout=60s"]
+    arguments = ["recover", "--accept-loss", f"--node={bootstrap_voter.name}", "--timeout=60s"]
     command = [EXECUTABLE, *arguments, f"--space={cluster.space}"]
     with spawn_process(command, stdout=subprocess.DEVNULL) as process:
-        cluster.wait_until(lambda: ELECTION_MESSAGE in founder.read_log())
-        founder.kill()
+        cluster.wait_until(lambda: ELECTION_MESSAGE in bootstrap_voter.read_log())
+        bootstrap_voter.kill()
         process.kill()
-    founder.command_prefix = []
-    founder.start(wait=False)
-    founder.wait_for_port()
+    bootstrap_voter.command_prefix = []
+    bootstrap_voter.start(wait=False)
+    bootstrap_voter.wait_for_port()
     cluster.run_cli(*arguments)
 
     for node in lost_voters:

@@ -1,4 +1,4 @@
-// A stream of padding from one node to another, which measures the links between them.
+// A flow of padding from one node to another, which measures the links between them.
 #pragma once
 
 #include <cstdint>
@@ -18,10 +18,10 @@ struct PaddingRequest {
   uint32_t byte_count = 0;  // At most kMaxPaddingBytes.
 };
 
-// Receives up to `max_bytes` from `source`, until a call fails or the stream is destroyed.
-class ProbeStream {
+// Receives up to `max_bytes` from `source`, until a call fails or the flow is destroyed.
+class ProbeFlow {
  public:
-  ProbeStream(Rpc& rpc, NodeId source, uint64_t max_bytes, std::function<void(uint64_t)> on_bytes);
+  ProbeFlow(Rpc& rpc, NodeId source, uint64_t max_bytes, std::function<void(uint64_t)> on_bytes);
 
   // True once an empty reply, which precedes the padding, has arrived.
   bool has_answered() const { return has_answered_; }
@@ -29,7 +29,7 @@ class ProbeStream {
   Task<> WaitForEnd(TimePoint deadline);
 
  private:
-  Task<> OpenStream();
+  Task<> OpenFlow();
   Task<> RequestPadding();
 
   Rpc& rpc_;

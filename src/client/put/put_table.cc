@@ -1,4 +1,4 @@
-#include "client/put/put_ledger.h"
+#include "client/put/put_table.h"
 
 #include <unistd.h>
 
@@ -38,16 +38,16 @@ Status AppendOtherCount(const Status& failure, uint64_t other_count) {
 
 }  // namespace
 
-PutLedger& PutLedger::GetInstance() {
+PutTable& PutTable::GetInstance() {
   // Never destroyed, because the application's static objects may own clients.
-  static PutLedger* const ledger = [] {
+  static PutTable* const put_table = [] {
     std::ignore = std::atexit([] { GetInstance().FinishPuts(); });
-    return new PutLedger;
+    return new PutTable;
   }();
-  return *ledger;
+  return *put_table;
 }
 
-void PutLedger::RecordStart(TimePoint deadline) {
+void PutTable::RecordStart(TimePoint deadline) {
   ++running_count_;
   if (deadline == kNoDeadline) return;
   TimePoint latest = latest_deadline_;
@@ -55,7 +55,7 @@ void PutLedger::RecordStart(TimePoint deadline) {
   }
 }
 
-std::function<void()> PutLedger::RecordFailure(const void* owner, Status failure) {
+std::function<void()> PutTable::RecordFailure(const void* owner, Status failure) {
   std::unique_lock lock(mutex_);
   Failures& failures = failures_[owner];
   uint64_t number = ++recorded_count_;
@@ -75,7 +75,7 @@ std::function<void()> PutLedger::RecordFailure(const void* owner, Status failure
   };
 }
 
-void PutLedger::MarkObserved(const void* owner, uint64_t number, uint64_t count) {
+void PutTable::MarkObserved(const void* owner, uint64_t number, uint64_t count) {
   const auto failures = failures_.find(owner);
   if (failures == failures_.end()) return;
   const auto entry = failures->second.find(number);
@@ -86,7 +86,7 @@ void PutLedger::MarkObserved(const void* owner, uint64_t number, uint64_t count)
   if (failures->second.empty()) failures_.erase(failures);
 }
 
-Status PutLedger::TakeFailure(const void* owner) {
+Status PutTable::TakeFailure(const void* owner) {
   const std::lock_guard lock(mutex_);
   const auto failures = failures_.find(owner);
   if (failures == failures_.end()) return {};
@@ -107,7 +107,7 @@ Status PutLedger::TakeFailure(const void* owner) {
   return AppendOtherCount(status, total_count - 1);
 }
 
-void PutLedger::PrintFailures(const void* owner) {
+void PutTable::PrintFailures(const void* owner) {
   std::map<ErrorCode, Failure> failures_by_code;
   std::unique_lock lock(mutex_);
   const auto failures = failures_.extract(owner);
@@ -124,14 +124,14 @@ void PutLedger::PrintFailures(const void* owner) {
   }
 }
 
-Duration PutLedger::GetExitTimeout() const {
+Duration PutTable::GetExitTimeout() const {
   if (is_exiting_) return Duration::zero();  // FinishPuts has waited.
   if (IsExitingDuringCall()) return kInterruptedExitTimeout;
   const TimePoint end_time = AddTimeout(latest_deadline_, 2 * kReplyMargin);
   return std::max(kDefaultTimeout, GetRemainingTime(Clock::now(), end_time));
 }
 
-void PutLedger::FinishPuts() {
+void PutTable::FinishPuts() {
   const TimePoint deadline = AddTimeout(Clock::now(), GetExitTimeout());
   if (is_exiting_.exchange(true)) return;
   while (running_count_ > 0 && Clock::now() < deadline) {
@@ -150,7 +150,7 @@ void PutLedger::FinishPuts() {
   }
 }
 
-void PutLedger::DetachFromParent() {
+void PutTable::DetachFromParent() {
   running_count_ = 0;
   unobserved_count_ = 0;
   latest_deadline_ = TimePoint();
