@@ -1,9 +1,16 @@
-/* The C API of Rostrum, over the client of rostrum/client.h, which documents the operations.
+/* The C API of Rostrum. Each function names the call of rostrum/client.h or rostrum/step.h that it
+ * wraps, whose contract applies, with ROSTRUM_NOT_FOUND for kNotFound and so on. The comments here
+ * list the errors that are particular to a call. Any call that contacts the space can also return
+ * ROSTRUM_UNAVAILABLE, ROSTRUM_LOST, ROSTRUM_CANCELLED or ROSTRUM_PERMISSION_DENIED, as client.h
+ * describes. Any call can return ROSTRUM_IO_ERROR if a system call or an allocation fails, and
+ * ROSTRUM_INVALID_ARGUMENT for a malformed argument, a forbidden NULL or a freed opaque handle.
  *
  * Functions are thread-safe. They never abort, install signal handlers or call MPI, and print only
  * the failure of an asynchronous put that no call has returned. On failure they return an error
  * code and leave their results unchanged. A pointer may be NULL only where that is stated; NULL
- * options select the defaults. Timeouts are in seconds.
+ * options select the defaults. Timeouts are in seconds, or ROSTRUM_NO_TIMEOUT. The caller owns each
+ * handle and object that it receives, and releases it with its rostrum_free_ or rostrum_close_
+ * function.
  *
  * The ABI is stable: handles are opaque, and structs that begin with struct_size only grow at their
  * end. Initialize those with their _INIT macro. */
@@ -145,8 +152,7 @@ typedef struct rostrum_put_options {
 #define ROSTRUM_PUT_OPTIONS_INIT \
   { sizeof(rostrum_put_options), ROSTRUM_NONE, ROSTRUM_NONE, NULL, ROSTRUM_NONE, {0, 0, 0}, NULL }
 
-/* `count` indexes of one axis from `start`, which counts from 0. `step` may be negative, but not 0.
- */
+/* `count` indexes of one axis from the 0-based `start`. `step` may be negative, but not 0. */
 typedef struct rostrum_range {
   int64_t start;
   int64_t count;
@@ -196,8 +202,7 @@ typedef struct rostrum_subscribe_options {
 
 typedef struct rostrum_run_options {
   uint64_t struct_size;
-  int64_t
-      accept_loss; /* Skips a lost step although its holders may still return. It then retires. */
+  int64_t accept_loss; /* Skips and retires a lost step, although its holders may return. */
 } rostrum_run_options;
 #define ROSTRUM_RUN_OPTIONS_INIT \
   { sizeof(rostrum_run_options), 0 }
@@ -240,68 +245,96 @@ typedef struct rostrum_step_block {
   const uint64_t* shape;
 } rostrum_step_block;
 
-/* Describes this thread's last error. Valid until its next error. */
+/* Describes this thread's last error, or is "". The text is never NULL, and valid until the
+ * thread's next error. */
 const char* rostrum_get_error_message(void);
-/* For language bindings that detect an error themselves. */
+/* Replaces that text with the first 2,047 bytes of `message`, for language bindings that detect an
+ * error themselves. */
 void rostrum_set_error_message(const char* message);
 
-/* `space` and `node` may be NULL. */
+/* Client::Connect. A NULL `space` selects $ROSTRUM_SPACE, and a NULL `node` one on this host.
+ * Returns ROSTRUM_UNAVAILABLE if no node has answered by the timeout. */
 rostrum_status rostrum_connect(const char* space, const char* node, double timeout,
                                rostrum_client** client);
-/* Waits for asynchronous puts and frees the client. Like every function that frees, it ignores NULL
- * and must not overlap another call on the same handle. */
+/* Client::Close: waits for asynchronous puts, and frees the client. Like every function that frees,
+ * it ignores NULL and must not overlap another call on the same handle. */
 void rostrum_close_client(rostrum_client* client);
-/* Waits for asynchronous puts, and returns the earliest failure that no call has returned yet. */
+/* Client::Flush: waits for asynchronous puts and acknowledgements. Returns the earliest failure
+ * that no call has returned yet, or ROSTRUM_OUTCOME_UNKNOWN at the timeout. */
 rostrum_status rostrum_flush_puts(rostrum_client* client, double timeout);
 
+/* Client::CreateStream. Idempotent. Returns ROSTRUM_ALREADY_EXISTS if the stream neither has
+ * `options` nor was created with them. */
 rostrum_status rostrum_create_stream(rostrum_client* client, const char* stream,
                                      const rostrum_stream_options* options, double timeout);
-/* Replaces all options of the stream. */
+/* Client::UpdateStream, which here replaces all options. Returns ROSTRUM_NOT_FOUND if the stream
+ * has not been created, and ROSTRUM_INVALID_ARGUMENT if the update needs `force`. */
 rostrum_status rostrum_update_stream(rostrum_client* client, const char* stream,
                                      const rostrum_stream_options* options, double timeout);
+/* Client::GetStream. Returns ROSTRUM_NOT_FOUND for a stream that has neither been created nor put
+ * to, as do rostrum_close_stream and rostrum_reopen_stream. */
 rostrum_status rostrum_get_stream(rostrum_client* client, const char* stream, double timeout,
                                   rostrum_stream_info** info);
 void rostrum_free_stream_info(rostrum_stream_info* info);
+/* Client::CloseStream: refuses further puts, and ends subscriptions after the last version. */
 rostrum_status rostrum_close_stream(rostrum_client* client, const char* stream, double timeout);
+/* Client::ReopenStream: accepts puts again. */
 rostrum_status rostrum_reopen_stream(rostrum_client* client, const char* stream, double timeout);
+/* Client::DeleteStream: removes everything of the stream, and succeeds if it does not exist. */
 rostrum_status rostrum_delete_stream(rostrum_client* client, const char* stream, double timeout);
 
-/* In the functions that commit, `version` may be NULL. */
+/* Client::Put: returns once the version is protected and committed. In the functions that commit,
+ * `version` may be NULL. After ROSTRUM_OUTCOME_UNKNOWN, repeat the put with the same sequence.
+ * After ROSTRUM_BACKPRESSURE, ROSTRUM_UNAVAILABLE, ROSTRUM_ALREADY_EXISTS, ROSTRUM_STALE_SEQUENCE
+ * and ROSTRUM_FENCED, it has committed nothing. */
 rostrum_status rostrum_put(rostrum_client* client, const char* name, const rostrum_payload* payload,
                            const rostrum_put_options* options, double timeout, int64_t* version);
+/* Client::PutAsync: returns once the memory of `payload` is reusable. `timeout` bounds the whole
+ * put. Either this call or the future returns an error of rostrum_put. */
 rostrum_status rostrum_put_async(rostrum_client* client, const char* name,
                                  const rostrum_payload* payload, const rostrum_put_options* options,
                                  double timeout, rostrum_future** future);
+/* PutFuture::Wait: returns the put's result, or ROSTRUM_OUTCOME_UNKNOWN if it is still running at
+ * the timeout. May be called again. */
 rostrum_status rostrum_wait_for_future(rostrum_future* future, double timeout, int64_t* version);
+/* Does not cancel the put. */
 void rostrum_free_future(rostrum_future* future);
 
-/* Reserves a contiguous array in shared memory. `data` is valid until rostrum_free_writer, which
- * aborts an uncommitted put. */
+/* Client::Allocate: reserves a contiguous array in shared memory, or returns ROSTRUM_BACKPRESSURE.
+ * `data` is valid until rostrum_free_writer, which aborts an uncommitted put. */
 rostrum_status rostrum_allocate(rostrum_client* client, const char* name,
                                 const rostrum_array* layout, const rostrum_put_options* options,
                                 double timeout, rostrum_writer** writer, void** data);
+/* Writer::Commit, with the errors of rostrum_put. A second call returns
+ * ROSTRUM_INVALID_ARGUMENT. */
 rostrum_status rostrum_commit_writer(rostrum_writer* writer, double timeout, int64_t* version);
 void rostrum_free_writer(rostrum_writer* writer);
 
+/* Client::Get: returns one verified version. It fails with ROSTRUM_NOT_FOUND, ROSTRUM_RETIRED or
+ * ROSTRUM_LOST, after which the contents of `options->out` are unspecified. */
 rostrum_status rostrum_get(rostrum_client* client, const char* name,
                            const rostrum_get_options* options, double timeout,
                            rostrum_object** object);
-/* Sets one element of `objects` for each key, and uses only the `copy` of `options`. If `statuses`
- * is NULL, the failure of any key fails the call. Otherwise it receives each key's status, the
- * object of a failed key is NULL, and the error message describes the first of those. */
+/* Client::GetMany: sets one element of `objects` for each key, and uses only the `copy` of
+ * `options`. If `statuses` is NULL, the failure of any key fails the call. Otherwise it receives
+ * each key's status, the object of a failed key is NULL, and the error message describes the first
+ * of those. */
 rostrum_status rostrum_get_many(rostrum_client* client, const rostrum_key* keys, uint64_t key_count,
                                 const rostrum_get_options* options, double timeout,
                                 rostrum_object** objects, rostrum_status* statuses);
-/* Uses only the version, step and newer_than of `options`. */
+/* Client::Stat: like rostrum_get without the payload. Uses only the version, step and newer_than of
+ * `options`. */
 rostrum_status rostrum_stat(rostrum_client* client, const char* name,
                             const rostrum_get_options* options, double timeout,
                             rostrum_object** object);
-/* `name` is NULL for the array of a ROSTRUM_ARRAY payload. */
+/* Finds the first array of `object` with `name`, which is NULL for a ROSTRUM_ARRAY payload. The
+ * result is valid while `object` is. Returns ROSTRUM_INVALID_ARGUMENT if there is none. */
 rostrum_status rostrum_find_array(const rostrum_object* object, const char* name,
                                   const rostrum_array** array);
-/* Copies an array of an object that was not read into `options.out` to writable memory with the
- * same dtype and shape, and any strides. */
+/* Copies an array of an object that was not read into `options.out` to writable memory with any
+ * strides. Returns ROSTRUM_INVALID_ARGUMENT unless `out` has the same dtype and shape. */
 rostrum_status rostrum_copy_array(const rostrum_array* array, const rostrum_array* out);
+/* An object stays valid until this call, also after its version retires or its client closes. */
 void rostrum_free_object(rostrum_object* object);
 /* Creates a second object over the same memory. Each is freed separately. */
 rostrum_status rostrum_share_object(const rostrum_object* object, rostrum_object** copy);
@@ -309,103 +342,141 @@ rostrum_status rostrum_share_object(const rostrum_object* object, rostrum_object
 int64_t rostrum_get_object_id(const rostrum_object* object);
 rostrum_object* rostrum_find_object(int64_t id);
 
+/* Client::List: iterates in name order over the latest version of each matching name. Only the
+ * iterator contacts the space. */
 rostrum_status rostrum_list(rostrum_client* client, const char* pattern,
                             rostrum_name_iterator** iterator);
-/* Sets `object` to NULL after the last name. */
+/* NameIterator::GetNext. Sets `object` to NULL after the last name. */
 rostrum_status rostrum_get_next_name(rostrum_name_iterator* iterator, double timeout,
                                      rostrum_object** object);
 void rostrum_free_name_iterator(rostrum_name_iterator* iterator);
 
+/* Client::ListVersions: like rostrum_list for every retained version, lost ones included. */
 rostrum_status rostrum_list_versions(rostrum_client* client, const char* pattern,
                                      rostrum_version_iterator** iterator);
-/* Sets `object` to NULL after the last version. */
+/* VersionIterator::GetNextPage, one version at a time. Sets `object` to NULL after the last. */
 rostrum_status rostrum_get_next_version(rostrum_version_iterator* iterator, double timeout,
                                         rostrum_object** object);
 void rostrum_free_version_iterator(rostrum_version_iterator* iterator);
 
+/* Client::Subscribe: delivers each matching name's versions in order, without gaps. */
 rostrum_status rostrum_subscribe(rostrum_client* client, const char* const* patterns,
                                  uint64_t pattern_count, const rostrum_subscribe_options* options,
                                  double timeout, rostrum_subscription** subscription);
-/* Sets `event` to NULL at the timeout, and once the subscription has ended. */
+/* Subscription::Poll. Sets `event` to NULL at the timeout, and once the subscription has ended. A
+ * retired or lost version is an event, and no error. */
 rostrum_status rostrum_poll_event(rostrum_subscription* subscription, double timeout,
                                   rostrum_object** event);
+/* Returns 1 if no further event can arrive or `subscription` is no open handle, and otherwise 0. */
 int rostrum_has_subscription_ended(const rostrum_subscription* subscription);
+/* Subscription::Ack. Idempotent, and does nothing without a group. Returns ROSTRUM_NOT_FOUND if the
+ * event's stream has been deleted. */
 rostrum_status rostrum_ack_event(rostrum_subscription* subscription, const rostrum_object* event,
                                  double timeout);
-/* Has the event delivered again, to any member, followed by its name's later unacknowledged
- * versions. */
+/* Subscription::Nack: has the event delivered again, to any member, followed by its name's later
+ * unacknowledged versions. Returns ROSTRUM_INVALID_ARGUMENT without a group. */
 rostrum_status rostrum_nack_event(rostrum_subscription* subscription, const rostrum_object* event,
                                   double timeout);
-/* Starts an acknowledgement, which commits in a batch with others. Closing the subscription waits
- * for it, and so does rostrum_flush_puts, which returns its failure. `future` may be NULL. */
+/* Subscription::AckAsync: starts an acknowledgement, which commits in a batch with others. Closing
+ * the subscription waits for it, and so does rostrum_flush_puts, which returns its failure. `event`
+ * may be freed at once, and `future` may be NULL. */
 rostrum_status rostrum_ack_event_async(rostrum_subscription* subscription,
                                        const rostrum_object* event, double timeout,
                                        rostrum_ack_future** future);
+/* AckFuture::Wait: returns the result of the acknowledgement, or ROSTRUM_OUTCOME_UNKNOWN if it is
+ * still running at the timeout. May be called again. */
 rostrum_status rostrum_wait_for_ack(rostrum_ack_future* future, double timeout);
+/* Does not cancel the acknowledgement. */
 void rostrum_free_ack_future(rostrum_ack_future* future);
-/* Acknowledges events of any of the client's subscriptions, with one request to each shard. One
- * that fails does not affect the others. */
+/* Client::AckMany: acknowledges events of any of the client's subscriptions, with one request to
+ * each shard. One that fails does not affect the others, and the call returns the first failure. */
 rostrum_status rostrum_ack_many(rostrum_client* client, const rostrum_object* const* events,
                                 uint64_t event_count, double timeout);
+/* Subscription::Close, which also frees the handle. The group's other members receive the
+ * unacknowledged versions. */
 void rostrum_close_subscription(rostrum_subscription* subscription);
 
+/* Client::Ack. Idempotent. Returns ROSTRUM_NOT_FOUND if the version has not been published. */
 rostrum_status rostrum_ack(rostrum_client* client, const char* name, int64_t version,
                            const char* group, double timeout);
+/* Client::Retire: retires one version, whatever the stream's retention. Idempotent. Returns
+ * ROSTRUM_NOT_FOUND if the version has not been published. */
 rostrum_status rostrum_retire(rostrum_client* client, const char* name, int64_t version,
                               double timeout);
-/* `retired_count` may be NULL. */
+/* Client::RetireAll. After an error, some versions may have retired. `retired_count` may be
+ * NULL. */
 rostrum_status rostrum_retire_all(rostrum_client* client, const char* pattern, double timeout,
                                   int64_t* retired_count);
-/* Sets `step` to the step to resume from, or to ROSTRUM_NONE at a first start. */
+/* Client::BeginRun: fences the earlier runs, and sets `step` to the step to resume from, or to
+ * ROSTRUM_NONE at a first start. Returns ROSTRUM_LOST or ROSTRUM_RETIRED, and retires nothing, if
+ * steps were complete but none is readable. It also returns ROSTRUM_LOST if the holders of a newer,
+ * lost step may still have it. */
 rostrum_status rostrum_begin_run(rostrum_client* client, const char* stream, int64_t name_count,
                                  double timeout, int64_t* run, int64_t* step);
+/* Like rostrum_begin_run, but `options` can accept the loss of that newer step. */
 rostrum_status rostrum_begin_run_with_options(rostrum_client* client, const char* stream,
                                               int64_t name_count,
                                               const rostrum_run_options* options, double timeout,
                                               int64_t* run, int64_t* step);
-/* Sets `run` to the current run, or to 0 before the first, and `newest_complete_step` to a step
- * that may have retired, or to ROSTRUM_NONE. */
+/* Client::GetRun. Sets `run` to the current run, or to 0 before the first, and
+ * `newest_complete_step` to a step that may have retired, or to ROSTRUM_NONE. */
 rostrum_status rostrum_get_run(rostrum_client* client, const char* stream, double timeout,
                                int64_t* run, int64_t* newest_complete_step);
-/* Sets `step` to ROSTRUM_NONE if no step is complete. */
+/* Client::FindCompleteStep. Sets `step` to ROSTRUM_NONE if no step is complete. Returns
+ * ROSTRUM_LOST if the answer depends on lost versions. */
 rostrum_status rostrum_find_complete_step(rostrum_client* client, const char* pattern,
                                           int64_t name_count, double timeout, int64_t* step);
+/* Client::RetireAfterStep: retires every matching version whose step is higher than `step`. */
 rostrum_status rostrum_retire_after_step(rostrum_client* client, const char* pattern, int64_t step,
                                          double timeout);
 
-/* rostrum/step.h documents the following operations. */
+/* Client::GetStep. Returns ROSTRUM_NOT_FOUND unless the step is complete, and ROSTRUM_RETIRED if
+ * one of its versions has retired. */
 rostrum_status rostrum_get_step(rostrum_client* client, const char* stream,
                                 const rostrum_get_step_options* options, double timeout,
                                 rostrum_step** step);
 void rostrum_free_step(rostrum_step* step);
-/* Each result may be NULL. */
+/* Does not block. Each result may be NULL. */
 rostrum_status rostrum_describe_step(rostrum_step* step, int64_t* number, int64_t* run,
                                      int64_t* name_count);
 /* Describes a version without its payload. Sets `object` to NULL after the last `index`. */
 rostrum_status rostrum_get_step_version(rostrum_step* step, int64_t index, rostrum_object** object);
+/* Step::Get: like rostrum_get for this step's version of `name`, so `options` must not select a
+ * version. Returns ROSTRUM_NOT_FOUND if the step lacks `name`. */
 rostrum_status rostrum_get_step_object(rostrum_step* step, const char* name,
                                        const rostrum_get_options* options, double timeout,
                                        rostrum_object** object);
-/* The payload of `object` describes the global `array`, or all of them if that is NULL. It has no
- * data. */
+/* Step::ListArrays and Step::GetArray. The payload of `object` describes the global `array`, or all
+ * of them if that is NULL, and has no data. Returns ROSTRUM_INVALID_ARGUMENT if the array is absent
+ * or its blocks conflict, and ROSTRUM_LOST if any version of the step is lost. */
 rostrum_status rostrum_list_step_arrays(rostrum_step* step, const char* array, double timeout,
                                         rostrum_object** object);
-/* Sets the name of `block` to NULL after the last `index`. */
+/* Describes one block of `array`, with the errors of rostrum_list_step_arrays. Sets the name of
+ * `block` to NULL after the last `index`. */
 rostrum_status rostrum_get_step_block(rostrum_step* step, const char* array, int64_t index,
                                       double timeout, rostrum_step_block* block);
-/* Sets one element of `objects` for each read. It may be NULL if every read has an `out`. */
+/* Step::ReadMany: sets one element of `objects` for each read. It may be NULL if every read has an
+ * `out`. Returns ROSTRUM_LOST or ROSTRUM_RETIRED for a version that a read needs, and
+ * ROSTRUM_INVALID_ARGUMENT for elements that neither a block nor a `fill_value` covers. */
 rostrum_status rostrum_read_step(rostrum_step* step, const rostrum_array_read* reads,
                                  uint64_t read_count, double timeout, rostrum_object** objects);
+/* Step::Ack. Does nothing without a group. Returns ROSTRUM_NOT_FOUND if the stream has been
+ * deleted, and ROSTRUM_FENCED if a later subscription has replaced this reader. */
 rostrum_status rostrum_ack_step(rostrum_step* step, double timeout);
 
+/* Client::SubscribeSteps: delivers the complete steps in order. */
 rostrum_status rostrum_subscribe_steps(rostrum_client* client, const char* stream,
                                        const rostrum_subscribe_steps_options* options,
                                        double timeout, rostrum_step_subscription** subscription);
-/* Sets `step` to NULL at the timeout, and once the subscription has ended. */
+/* StepSubscription::Poll. Sets `step` to NULL at the timeout, and once the subscription has
+ * ended. */
 rostrum_status rostrum_poll_step(rostrum_step_subscription* subscription, double timeout,
                                  rostrum_step** step);
+/* Returns 1 if no further step can arrive or `subscription` is no open handle, and otherwise 0. */
 int rostrum_has_step_subscription_ended(const rostrum_step_subscription* subscription);
+/* Returns the number of complete steps that were skipped, because versions of them had retired. */
 int64_t rostrum_count_retired_steps(const rostrum_step_subscription* subscription);
+/* StepSubscription::Close, which also frees the handle. */
 void rostrum_close_step_subscription(rostrum_step_subscription* subscription);
 
 #pragma GCC visibility pop

@@ -11,24 +11,25 @@ namespace rostrum {
 // The numeric values are part of the wire format, the stored formats and the C ABI.
 enum class ErrorCode : uint8_t {
   kOk = 0,
-  kNotFound = 1,        // The name or version has not been published.
-  kRetired = 2,         // The version was published and has been retired.
-  kLost = 3,            // Failures exceeded the protection level.
-  kBackpressure = 4,    // There was no capacity before the timeout. Nothing was committed.
-  kUnavailable = 5,     // A required node did not answer. Nothing was committed.
-  kOutcomeUnknown = 6,  // The request was sent, and may or may not have taken effect.
-  kAlreadyExists = 7,
-  kStaleSequence = 8,
-  kInvalidArgument = 9,
-  kPermissionDenied = 10,
-  kCancelled = 11,  // The caller interrupted the call, or closed its handle.
-  kIoError = 12,    // A system call failed.
+  kNotFound = 1,           // The name or version has not been published.
+  kRetired = 2,            // The version was published and has been retired.
+  kLost = 3,               // Failures exceeded the protection level.
+  kBackpressure = 4,       // There was no capacity before the timeout. Nothing was committed.
+  kUnavailable = 5,        // A required node did not answer. No put was committed.
+  kOutcomeUnknown = 6,     // The request was sent, and may or may not have taken effect.
+  kAlreadyExists = 7,      // The sequence or step has committed, or the stream has other options.
+  kStaleSequence = 8,      // The sequence is too old to check, or out of order.
+  kInvalidArgument = 9,    // The message names the parameter and its value.
+  kPermissionDenied = 10,  // The space's token is unreadable or wrong.
+  kCancelled = 11,         // The caller interrupted the call, or closed its handle.
+  kIoError = 12,           // A system call failed.
   // The service handles the following two codes itself. Client calls never return them.
   kCorruption = 13,  // Bytes failed their checksum or could not be parsed.
-  kNotLeader = 14,   // The node does not lead the consensus group. The request had no effect.
+  kNotLeader = 14,   // The node does not lead the Raft group. The request had no effect.
   kFenced = 15,      // The run is not the current one of its stream. Nothing was committed.
 };
 
+// Success, or an error code with a message for people. Programs should test only the code.
 class [[nodiscard]] Status {
  public:
   Status() = default;

@@ -1,4 +1,5 @@
-// Complete steps of a stream, and the global arrays that their versions form.
+// Complete steps of a stream, and the global arrays that their versions form. rostrum/client.h
+// describes the handles, and the errors that any call can return.
 #pragma once
 
 #include <cstddef>
@@ -47,6 +48,7 @@ struct GlobalArray {
   std::vector<Block> blocks;
 };
 
+// A box of a global array, for Step::Read.
 struct ArrayRead {
   std::string array;  // Empty for versions that are one array.
   Selection selection;
@@ -64,6 +66,7 @@ class ROSTRUM_EXPORT Step {
   class Impl;
   explicit Step(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
+  // These four do not block or fail.
   int64_t GetNumber() const;
   RunId GetRun() const;
   uint64_t GetEpoch() const;  // Like Backlog::epoch, for the step's versions.
@@ -71,20 +74,31 @@ class ROSTRUM_EXPORT Step {
   // name, number, step and run.
   const std::vector<VersionInfo>& GetVersions() const;
 
+  // Returns the sorted names of the global arrays. Fails with kLost if any version is lost.
   Result<std::vector<std::string>> ListArrays(const CallOptions& call = {});
-  // The result is valid while any copy of the Step exists. Fails with kInvalidArgument if blocks
-  // overlap, or disagree in dtype or global shape. Both calls fail with kLost if any version is.
+  // Returns the layout of `array`, which is valid while any copy of the Step exists. Errors:
+  //   kInvalidArgument: the step has no such array, or its blocks overlap, or disagree in dtype or
+  //     global shape.
+  //   kLost: any version of the step is lost.
   Result<const GlobalArray*> GetArray(std::string_view array, const CallOptions& call = {});
-  // Each result is one array. Only the selected bytes move, with few requests to each holder.
+  // Returns the selected elements as one verified array. Only their bytes move. After an error, the
+  // contents of `read.out` are unspecified. Errors:
+  //   kInvalidArgument: as for GetArray; the selection, `out` or `fill_value` does not match the
+  //     array; or the blocks do not cover the selection, and `fill_value` is absent.
+  //   kLost: the selection may need a lost version. `fill_value` never hides one.
+  //   kRetired: a version that it needs has retired.
   Result<Object> Read(const ArrayRead& read, const CallOptions& call = {});
+  // Like Read for each of `reads`, with few requests to each holder. Any failure fails the call.
   Result<std::vector<Object>> ReadMany(std::span<const ArrayRead> reads,
                                        const CallOptions& call = {});
-  // Like Client::Get. `options` must not select a version or an epoch.
+  // Like Client::Get for this step's version of `name`. Fails with kNotFound if the step lacks
+  // `name`, and with kInvalidArgument if `options` selects a version or an epoch.
   Result<Object> Get(std::string_view name, const GetOptions& options = {},
                      const CallOptions& call = {});
 
   // Acknowledges every version for the subscription's group, or for this collective reader. Does
-  // nothing without a group.
+  // nothing without a group. Idempotent. Fails with kNotFound if the stream has been deleted, and
+  // with kFenced if a later subscription has replaced this collective reader.
   Status Ack(const CallOptions& call = {});
 
  private:
@@ -97,13 +111,14 @@ class ROSTRUM_EXPORT StepSubscription {
   class Impl;
   explicit StepSubscription(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
-  // Returns the next step, or none at the timeout or once HasEnded is true.
+  // Returns the next step, or none at the timeout or once HasEnded is true. Fails with
+  // kInvalidArgument as Client::GetStep does.
   Result<std::optional<Step>> Poll(const CallOptions& call = {});
   // True after Close, and once the stream is deleted, or closed and fully delivered.
   bool HasEnded() const;
   // The number of complete steps that Poll has skipped, because versions of them had retired.
   uint64_t GetRetiredCount() const;
-  // Hands the member's unacknowledged steps to the other members.
+  // Hands the member's unacknowledged steps to the other members. Idempotent.
   void Close();
 
  private:

@@ -59,9 +59,9 @@ enum class Durability : uint8_t {
 // A version retires once every declared retention condition allows it. With no declared
 // condition, the stream keeps every version.
 struct StreamOptions {
-  std::vector<std::string> until_consumed;  // Groups that must acknowledge the version.
-  std::optional<uint64_t> keep_last;        // Number of newest versions to keep for each name.
-  std::optional<Duration> min_age;
+  std::vector<std::string> until_consumed;     // Groups that must acknowledge the version.
+  std::optional<uint64_t> keep_last;           // Number of newest versions to keep for each name.
+  std::optional<Duration> min_age;             // Since the version's commit.
   std::optional<uint32_t> tolerated_failures;  // Defaults to the space's setting.
   Durability durability = Durability::kMemory;
   // A quota on the total size of the live versions. A put beyond it gets backpressure.
@@ -128,9 +128,10 @@ struct VersionKey {
   VersionSelector selector;
 };
 
+// The holder of one replica.
 struct ReplicaInfo {
   std::string node;
-  std::string rack;
+  std::string rack;  // Empty if the node has no rack label.
 };
 
 struct VersionReference {
@@ -154,6 +155,7 @@ struct PutTimings {
   Duration commit{};     // The shard's decision.
 };
 
+// Describes a committed version.
 struct VersionInfo {
   std::string name;
   Version version = 0;
@@ -177,9 +179,9 @@ enum class StartPosition : uint8_t {
 };
 
 enum class EventKind : uint8_t {
-  kData,
-  kRetired,
-  kLost,
+  kData,        // One version, with its object.
+  kRetired,     // A range of versions that retired before their delivery.
+  kLost,        // A range of versions whose holders have all failed.
   kRollback,    // The stream's steps above the event's step were abandoned.
   kIncomplete,  // With complete_steps, a version whose step will never be complete.
 };

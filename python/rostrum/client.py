@@ -51,6 +51,9 @@ def connect(
 
     Waits for a space or node that is still starting. `node` selects one of several nodes on this
     host. With `shared_memory=False` the client uses TCP, as it does on a host without a node.
+
+    Raises UnavailableError if no node has answered after `timeout` seconds, and
+    PermissionDeniedError if the token is unreadable or wrong.
     """
     path = os.fsencode(space or os.environ.get("ROSTRUM_SPACE", ""))
     # An unpickled client can have another working directory and environment.
@@ -76,6 +79,11 @@ class Client:
 
     Every `timeout` is in seconds, and None waits without a limit. Blocking calls release the GIL
     and honour Ctrl-C.
+
+    Each method names its own errors. Any of them can also raise InvalidArgumentError for a
+    malformed argument, CancelledError after `close`, LostError if a directory shard is lost, and
+    UnavailableError at its timeout. After that error a put has not committed; any other change may
+    still take effect, and is safe to repeat.
     """
 
     def __init__(self, native: _native.Client, connect_options: tuple[bytes, str, bool]) -> None:
@@ -95,7 +103,7 @@ class Client:
             self._native.close(None)  # Prints a put's failure instead of replacing the exception.
 
     def flush(self, timeout: float | None = None) -> None:
-        """Wait for asynchronous puts, and raise the earliest failure that no call has raised yet.
+        """Wait for asynchronous puts and acks, and raise the earliest failure not raised yet.
 
         AlreadyExistsError comes after all other failures, and once for all repeated puts.
         Raises OutcomeUnknownError if one is still running after `timeout` seconds.
@@ -164,6 +172,8 @@ class Client:
         `until_consumed` replaces the groups; `add_groups` and `remove_groups` keep the others.
         Without `force`, raises InvalidArgumentError if removing a group or a condition, or adding a
         first condition, would let a retained version retire that otherwise would not.
+
+        Raises NotFoundError if the stream has not been created.
         """
         self._native.update_stream(
             stream, settings, add_groups, remove_groups, bool(force), timeout
@@ -174,15 +184,20 @@ class Client:
 
         Like `delete_stream` and `retire_after_step`, it first waits for this client's asynchronous
         puts to the stream.
+
+        Raises NotFoundError unless the stream was created or put to.
         """
         self._native.close_stream(stream, timeout)
 
     def reopen_stream(self, stream: str, timeout: float | None = DEFAULT_TIMEOUT) -> None:
-        """Accept puts to a closed stream again. A subscription that has ended stays ended."""
+        """Accept puts to a closed stream again. A subscription that has ended stays ended.
+
+        Raises NotFoundError unless the stream was created or put to.
+        """
         self._native.reopen_stream(stream, timeout)
 
     def delete_stream(self, stream: str, timeout: float | None = DEFAULT_TIMEOUT) -> None:
-        """Free the stream's versions and forget its names."""
+        """Remove the stream's versions, names and settings. Succeeds if it does not exist."""
         self._native.delete_stream(stream, timeout)
 
     def put(
@@ -204,6 +219,11 @@ class Client:
         nothing and raises AlreadyExistsError. It is an input's `event.sequence`, or an integer that
         increases with each put. `run` defaults to the one in $ROSTRUM_RUN, and the put raises
         FencedError unless it is the stream's current run.
+
+        Raises BackpressureError if there is no capacity before the timeout, StaleSequenceError if
+        `sequence` is too old or out of order, and InvalidArgumentError if the stream is closed.
+        None of these commits. After OutcomeUnknownError the version is whole or absent: repeat the
+        put with the same `sequence`.
         """
         options = step, encode_attributes(attrs), sequence, encode_lineage(lineage), run
         return decode_info(self._native.put(name, encode_payload(data), options, timeout))
@@ -220,7 +240,11 @@ class Client:
         *,
         run: int | None = None,
     ) -> PutFuture:
-        """Start a `put`, and return once `data` is reusable. `timeout` bounds the whole put."""
+        """Start a `put`, and return once `data` is reusable. `timeout` bounds the whole put.
+
+        Either this call or the future raises the errors of `put`. The version is saved only once
+        the future or `flush` has succeeded.
+        """
         _exit.finish_puts_at_exit()
         options = step, encode_attributes(attrs), sequence, encode_lineage(lineage), run
         return PutFuture(self._native.put_async(name, encode_payload(data), options, timeout))
@@ -238,7 +262,10 @@ class Client:
         *,
         run: int | None = None,
     ) -> Writer:
-        """Reserve an array that the caller fills in shared memory, which avoids a copy."""
+        """Reserve an array that the caller fills in shared memory, which avoids a copy.
+
+        Raises BackpressureError as `put` does. The commit raises the other errors of `put`.
+        """
         item_type = np.dtype(dtype)
         lengths = (*(shape if isinstance(shape, Iterable) else [shape]), *item_type.shape)
         layout = encode_dtype(item_type.base), item_type.base.itemsize, lengths
@@ -276,6 +303,9 @@ class Client:
         `array` reads one of the named arrays, and `offset` and `length` a range of a bytes object.
         `selection`, such as np.s_[4, 2:8], reads those elements of `array` or of a single array.
         That part is verified, and the rest does not move. See Backlog for `epoch`.
+
+        Raises RetiredError if the version has retired, and LostError if all its holders have
+        failed. After an error, the contents of `out` are unspecified.
         """
         part = array, offset, length, selection
         request = name, (version, step, newer_than), part, bool(wait), bool(copy)
@@ -312,7 +342,10 @@ class Client:
         step: int | None = None,
         timeout: float | None = DEFAULT_TIMEOUT,
     ) -> VersionInfo:
-        """Describe a version without moving its data."""
+        """Describe a version without moving its data.
+
+        Raises NotFoundError, RetiredError or LostError as `get` does.
+        """
         return decode_info(self._native.stat(name, (version, step, None), timeout))
 
     def list(
@@ -370,7 +403,8 @@ class Client:
     ) -> None:
         """Commit the acknowledgement of one version by `group`. Idempotent.
 
-        With the `epoch` of a Backlog, raises NotFoundError if the stream has since been deleted.
+        Raises NotFoundError if the version has not been published, or if the stream was deleted
+        after the `epoch` of a Backlog.
         """
         if epoch is None:
             self._native.ack(name, version, group, timeout)
@@ -401,11 +435,17 @@ class Client:
         return Backlog(*self._native.list_unacknowledged(pattern, group, timeout))
 
     def retire(self, name: str, version: int, timeout: float | None = DEFAULT_TIMEOUT) -> None:
-        """Retire one version, whatever the stream's retention. Idempotent."""
+        """Retire one version, whatever the stream's retention. Idempotent.
+
+        Raises NotFoundError if the version has not been published.
+        """
         self._native.retire(name, version, timeout)
 
     def retire_all(self, pattern: str, timeout: float | None = DEFAULT_TIMEOUT) -> int:
-        """Retire every matching version that committed before the call, and return their count."""
+        """Retire every matching version that committed before the call, and return their count.
+
+        After an error, some may have retired. After a failover, the count can be too low.
+        """
         return _native.retire_all(self._native, pattern, timeout)
 
     def begin_run(
@@ -442,7 +482,10 @@ class Client:
     def retire_after_step(
         self, pattern: str, step: int, timeout: float | None = DEFAULT_TIMEOUT
     ) -> None:
-        """Retire every matching version with a higher step, so that no step mixes two runs."""
+        """Retire every matching version with a higher step, so that no step mixes two runs.
+
+        Subscribers receive a "rollback" event. Unlike `begin_run`, it fences no producer.
+        """
         self._native.retire_after_step(pattern, step, timeout)
 
     def get_step(

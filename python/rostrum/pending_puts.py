@@ -57,7 +57,10 @@ class Writer:
             self._data[...] = value
 
     def commit(self) -> VersionInfo:
-        """Publish the array, within the `timeout` that was passed to `allocate`."""
+        """Publish the array, within the `timeout` that was passed to `allocate`.
+
+        Raises the errors of `Client.put`, and InvalidArgumentError after `commit` or `abort`.
+        """
         self._is_open = False
         self.info = decode_info(self._native.commit(self._timeout))
         return self.info

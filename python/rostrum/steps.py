@@ -84,7 +84,11 @@ class Step:
         return f"Step(stream={self.stream!r}, step={self.step}, run={self.run})"
 
     def blocks(self, array: str = "", timeout: float | None = DEFAULT_TIMEOUT) -> list[BlockInfo]:
-        """Return the parts of a global array, in the order of `names`."""
+        """Return the parts of a global array, in the order of `names`.
+
+        Raises InvalidArgumentError if the array is absent or its blocks conflict, and LostError if
+        any version of the step is lost.
+        """
         blocks = self._native.list_blocks(array, timeout)
         return [BlockInfo(name, tuple(start), tuple(shape)) for name, start, shape in blocks]
 
@@ -101,6 +105,9 @@ class Step:
 
         Only those move. Elements that no block covers are an error, or become `fill_value`. The
         array "" is formed by versions that are one array.
+
+        Raises LostError or RetiredError for a version that the selection needs, also with
+        `fill_value`, and InvalidArgumentError if the array is absent or its blocks conflict.
         """
         if out is None:
             return self.read_many([(array, selection)], timeout, fill_value=fill_value)[0]
@@ -134,7 +141,10 @@ class Step:
         return [decode_payload(payload) for payload in self._native.read_many(requests, timeout)]
 
     def get(self, name: str, **options: Any) -> Object:
-        """Return this step's version of `name`. `options` are those of `Client.get`."""
+        """Return this step's version of `name`. `options` are those of `Client.get`.
+
+        Raises the errors of `Client.get`, and NotFoundError if the step lacks `name`.
+        """
         if name not in self._versions:
             raise NotFoundError(f"step {self.step} of stream {self.stream!r} has no name {name!r}")
         try:
@@ -146,7 +156,11 @@ class Step:
         return result
 
     def ack(self, timeout: float | None = DEFAULT_TIMEOUT) -> None:
-        """Acknowledge every version for the group, or as this reader. Does nothing without one."""
+        """Acknowledge every version for the group, or as this reader. Does nothing without one.
+
+        Raises NotFoundError if the stream has been deleted, and FencedError if a later subscription
+        has replaced this reader.
+        """
         self._native.ack(timeout)
 
     def _encode_fill_value(self, array: str, value: Any, timeout: float | None) -> bytes | None:

@@ -65,7 +65,10 @@ class Event:
     delivery_count: int = 1
 
     def ack(self, timeout: float | None = DEFAULT_TIMEOUT) -> None:
-        """Commit the group's acknowledgement of the event. Does nothing without a group."""
+        """Commit the group's acknowledgement of the event. Does nothing without a group.
+
+        Idempotent. Raises NotFoundError if the event's stream has been deleted.
+        """
         kind = _EVENT_KINDS.index(self.kind)
         self._source.subscription.ack(
             self.name, self.version, self.last_version, kind, self._epoch, timeout
@@ -77,7 +80,10 @@ class Event:
         return AckFuture(_native.ack_async(self._source.subscription, _encode_ack(self), timeout))
 
     def nack(self, timeout: float | None = DEFAULT_TIMEOUT) -> None:
-        """Have the event delivered again, to any member, and then its name's later versions."""
+        """Have the event delivered again, to any member, and then its name's later versions.
+
+        Raises InvalidArgumentError without a group, and for a "rollback" event.
+        """
         _native.nack(self._source.subscription, _encode_ack(self), self.delivery_count, timeout)
 
 
