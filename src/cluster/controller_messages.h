@@ -65,7 +65,7 @@ struct SetNodeStateRequest {
   NodeId node{};
   Incarnation incarnation{};
   NodeState state = NodeState::kDraining;
-  // Otherwise a drain must leave a quarter of the usable capacity.
+  // If false, a drain is refused unless it leaves a quarter of the usable capacity.
   bool allows_capacity_loss = false;
 };
 

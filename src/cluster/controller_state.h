@@ -13,6 +13,7 @@
 
 namespace rostrum {
 
+// The result of one stream change, with which a repetition of its request is answered.
 struct RequestOutcome {
   PutId id;
   Status status;

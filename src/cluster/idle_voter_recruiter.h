@@ -4,8 +4,8 @@
 
 namespace rostrum {
 
-// Runs on the controller's leader for ever. When every voter of a group runs ranks, it replaces one
-// by a node that runs none, which then leads the group.
+// Runs on the controller's leader until it is cancelled. When every voter of a group runs ranks, it
+// replaces one by a node that runs none, which then leads the group.
 Task<> RecruitIdleVoters(Rpc& rpc, ClusterView& view, MapWriter& writer);
 
 }  // namespace rostrum

@@ -1,3 +1,9 @@
+// The control plane's entry to this module, whose parts are (see docs/membership.md):
+//   controller_service.h: the Raft group that decides on the cluster map, the only authority.
+//   gossip_service.h: spreads that map, and suspicions and leaders, which are only hints.
+//   cluster_view.h: each event loop's copy of both, which the other modules read.
+//   leader_client.h: sends requests to the leader of a Raft group.
+//   placement.h and voter_placement.h: choose the nodes of replicas and of voters.
 #pragma once
 
 #include <functional>
@@ -17,7 +23,7 @@ struct MembershipOptions {
   std::vector<RaftGroupId> stored_groups;  // From raft::Host::ListStoredGroups.
   // Receives every new snapshot, in order, after Rpc::SetEndpoint for the nodes of its map.
   std::function<void(const ClusterSnapshot&)> publish_snapshot;
-  // The controller refuses this process for good, for example because a running process has its
+  // The controller refuses this process permanently, for example because a running process has its
   // name. The process should exit with the status, which is ok after a drain.
   std::function<void(Status)> on_join_refused;
   uint64_t directory_memory_bytes = 0;  // See NodeEntry.

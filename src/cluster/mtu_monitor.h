@@ -22,9 +22,10 @@ struct MtuProbeRequest {
   Bytes padding;
 };
 
-// Heartbeats pass a port that drops only large packets, so its node would keep its roles although
-// it can move no data. This quarantines such a node, so that the others replace it like a failed
-// one, until the port works again. It runs on the data plane's loop. See docs/membership.md.
+// Quarantines the local node while its network port drops large packets, so that the other nodes
+// replace it like a failed one. Heartbeats are small and still pass, so the node would otherwise
+// keep its roles although it can move no data. It runs on the data plane's loop. See
+// docs/membership.md.
 class MtuMonitor {
  public:
   MtuMonitor(NodeNetwork& network, ClusterView& view);

@@ -13,12 +13,14 @@
 
 namespace rostrum {
 
-// Detects the silence of a peer that a request waits for in about a tenth of the time that
+// Detects the silence of a peer that a request waits for, in about a tenth of the time that
 // heartbeats need. It probes only the peers that a WatchPeerNotice names, so it costs an idle node
-// nothing. A peer is reported only if a witness, one of this node's neighbors, cannot reach it
-// either. A full inbound link delays every probe, so a node that receives transfers sends notices
-// to two of its own neighbors, its listeners, and a watcher asks those too. It runs on the control
-// plane's loop. See journal/failure-pause.md and journal/first-burst.md.
+// nothing. It runs on the control plane's loop.
+//
+// A peer is reported only if a *witness*, one of this node's neighbors, cannot reach it either. A
+// full inbound link delays every probe, but not what its node sends. So a node that receives
+// transfers sends notices to two of its own neighbors, its *listeners*, and a watcher asks those
+// too. See journal/failure-pause.md and journal/first-burst.md.
 class PeerProber {
  public:
   using SilenceHandler = std::function<void(NodeId peer)>;

@@ -10,7 +10,9 @@ namespace rostrum {
 // In a smaller space, most nodes vote, and leading a group costs little.
 inline constexpr size_t kMinNodeCountForIdleLeaders = 32;
 
-// Tells the node's ConditionMonitor that a client is connected, once it has outlasted a command.
+// Tells the node's ConditionMonitor that an application's rank runs on this host, so that
+// leaderships move to idle nodes. A client counts as a rank once its session has lasted for half of
+// `failure_timeout`, which that of a command-line call rarely does.
 class RankReporter {
  public:
   RankReporter(Rpc& rpc, const ClusterView& view) {

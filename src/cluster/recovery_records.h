@@ -11,8 +11,9 @@
 
 namespace rostrum {
 
-// A marker records a committed bootstrap. It keeps abandoned voters from electing a leader.
-// Raises `generations` to those marked in `directory`, which need not exist.
+// A marker is a file that records a committed bootstrap, which keeps the voters that the recovery
+// has abandoned from electing a leader. This raises `generations` to those marked in `directory`,
+// which need not exist.
 Status ReadGenerationMarkers(const std::filesystem::path& directory, std::string_view space_id,
                              RaftGroupGenerations& generations);
 

@@ -1,3 +1,8 @@
+// The entry point of this module, whose parts are (see docs/directory.md):
+//   state/: the replicated state of a shard, which only its log changes. Start at shard_state.h.
+//   shard.h: connects that state to its Raft group.
+//   shard_leader.h: the soft state of one term, with repair/, subscription/, steps/ and cut/.
+//   runs/ and lineage/: each has a replicated part in state/, and the leader's part in leader/.
 #pragma once
 
 #include <memory>

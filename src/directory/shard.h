@@ -126,7 +126,7 @@ class Shard : public raft::StateMachine {
 
   // On success, this node leads the shard until the caller's next suspension.
   Task<Status> AwaitAppliedEpoch(Epoch epoch);
-  // Also waits while a cut holds the shard's changes.
+  // Like AwaitAppliedEpoch, after waiting until no cut holds back the shard's changes.
   Task<Status> AwaitWritableState(Epoch epoch);
   Task<Status> AwaitHoldEnd(Epoch epoch);
   // Returns false if `request` must wait for a rollback. See PendingRollbacks.
@@ -134,7 +134,7 @@ class Shard : public raft::StateMachine {
   Task<Result<bool>> HasVersionOnlyOn(const ShardStatusRequest& request);
   void ScheduleHealthRefresh();
   Task<> RefreshHealth();
-  // Also returns at `deadline`, and when the leadership ends.
+  // Returns when `name` gets a version, at `deadline`, or when the leadership ends.
   Task<> AwaitNextVersion(const std::string& name, TimePoint deadline);
 
   RaftGroupId id_;

@@ -26,6 +26,7 @@ struct SpaceUsage {
   uint64_t retired_input_bytes = 0;
 };
 
+// Collects the SpaceUsage from the shards.
 class SpaceUsageReader {
  public:
   SpaceUsageReader(EventLoop& loop, ClusterView& view, LeaderClient& leaders)

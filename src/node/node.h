@@ -1,3 +1,11 @@
+// The composition of one node. docs/architecture.md describes the paths of a put and a get, and
+// defines the terms and the invariants (I1, I2, ...) that the comments use. A client's request
+// enters in session/, and continues in:
+//   put/: this node coordinates a put. Start at put_operation.h.
+//   get/: it makes a version readable for a client. Start at object_reader.h.
+//   subscription/ and steps/: it delivers events and complete steps.
+//   admin/: it coordinates a command on the whole space.
+// replica/ holds copies for the puts and repairs of any node, and link/ tests this node's link.
 #pragma once
 
 #include <functional>
@@ -45,8 +53,8 @@ class Node {
   // These run on the data plane's loop.
   void AcceptSession(std::unique_ptr<SessionChannel> channel);
   void StopClaiming() { holder_->StopClaiming(); }
-  // From then on, the node takes no replicas, takes no silent holder's copies and no silent group
-  // for lost, and `rostrum status` does not count it as ready.
+  // Call it before the last flush. From then on, the node takes no replicas, does not conclude from
+  // silence that a copy or a Raft group is lost, and `rostrum status` does not count it as ready.
   void BeginExit() {
     data_view_.BeginExit();
     StopClaiming();

@@ -11,7 +11,8 @@ namespace rostrum {
 // Fails unless `text` is an object that every client reads back unchanged.
 Status ValidateAttributeText(std::string_view parameter, std::string_view text);
 
-// Also accepts what release 0.1 has stored: repeated keys, any depth, and bytes after a NUL.
+// Like ValidateAttributeText, but also accepts what release 0.1 has stored: repeated keys, any
+// depth, and bytes after a NUL.
 Status ValidateStoredAttributes(std::string_view text);
 
 // Returns standard JSON in which each number of the valid `text` is a string of `prefix` and its

@@ -61,7 +61,7 @@ class SpaceDirectory {
   // Records that the space has a controller, so that nodes with empty disks never form a second
   // one. Returns kAlreadyExists if that was recorded before.
   Status MarkInitialized() const;
-  // Also true if that cannot be determined.
+  // True if MarkInitialized has succeeded, or if that cannot be determined.
   bool IsInitialized() const;
   // Returns kInvalidArgument if a setting that initialization fixes has been edited since.
   Status CheckFixedSettings() const;

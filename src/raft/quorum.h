@@ -67,11 +67,11 @@ class VoteTally {
   // Counts only the members that `configuration` names.
   bool HasQuorum(const Configuration& configuration, uint32_t tolerated_failures) const;
 
-  // Also counts restarted members.
+  // True if the node of every voter has voted, also as a restarted member.
   bool IsUnanimous(const Configuration& configuration) const;
 
-  // Also counts restarted members. If a recovery quorum of the nodes has voted, returns
-  // `configuration` with those members in place of their predecessors.
+  // If a recovery quorum of the nodes has voted, also as restarted members, returns `configuration`
+  // with those members in place of their predecessors.
   std::optional<Configuration> FindRecoveryConfiguration(Configuration configuration,
                                                          uint32_t tolerated_failures) const;
 

@@ -13,6 +13,7 @@
 
 namespace rostrum {
 
+// True if the copy belongs to a client's put.
 constexpr bool IsPutPurpose(CopyPurpose purpose) {
   return purpose == CopyPurpose::kPut || purpose == CopyPurpose::kDelivery ||
          purpose == CopyPurpose::kLaggingPut || purpose == CopyPurpose::kLateStepPut;
@@ -49,9 +50,12 @@ struct ResourceRequest {
   uint64_t extra_reserve = 0;             // What other names or streams are known to need.
 };
 
-// Returns what a put has to leave free.
+// Returns the *next stage's reserve*: what a put has to leave free, so that a consumer of its
+// stream can still put an output.
 uint64_t GetPutReserve(uint64_t granularity, uint64_t stream_used, uint64_t peer_used);
 
+// True if the replica fits. A put has to leave its reserve below `state.limit`, less so if it helps
+// the space to drain. A repair may exceed that limit, and use most of `state.free`.
 bool IsAdmitted(const ResourceRequest& request, const ResourceState& state);
 
 // How far puts have filled a resource, once that is above three quarters of their limit. Only a put

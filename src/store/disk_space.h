@@ -90,8 +90,8 @@ class DiskSpace {
 
   // What spill and new replicas may take, also during a flush.
   uint64_t GetAvailableBytes() const;
-  // Also counts the space of a shared filesystem that is only stalled, so that puts can use the
-  // RAM.
+  // GetAvailableBytes, plus the space of a shared filesystem that is only stalled, so that puts can
+  // use the RAM meanwhile.
   uint64_t GetExpectedBytes() const;
   // What a flush may take, on a working disk.
   uint64_t GetFlushableBytes() const;

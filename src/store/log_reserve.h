@@ -17,12 +17,12 @@ namespace rostrum {
 // thread-safe.
 class LogReserve {
  public:
-  // `directory` exists. The files grow with `disk_bytes`, the capacity of the disk tier.
+  // `directory` exists. The reserve files grow with `disk_bytes`, the capacity of the disk tier.
   LogReserve(std::filesystem::path directory, uint64_t disk_bytes);
 
   // Returns the part of the filesystem that spill files may take.
   Result<FreeSpace> ReadFreeSpace() const;
-  // Call it before creating a spill file. Fails unless a quarter of the files are allocated
+  // Call it before creating a spill file. Fails unless a quarter of the reserve files are allocated
   // afterwards.
   Status AllocateReserveFiles();
   // Deletes one reserve file. Returns false if there is none.

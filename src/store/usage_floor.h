@@ -1,8 +1,10 @@
-// The limits of puts bound a space's replicas only while no replica is missing and no node is above
-// its limit. Both are false after a node has lost its replicas, and the capacity that it then has
-// free is what they need. So puts find a node that has joined a running space at least as full as
-// the space's versions would make an average node, until that space is protected and at most half
-// full. See journal/capacity-rule.md.
+// Keeps puts from taking the capacity of a new, empty node, which repair needs.
+//
+// The limits of puts normally leave capacity for every replica of a space. That fails once a node
+// has lost its replicas: it looks empty, but its capacity belongs to the versions that lack a
+// replica. So admission treats a node that has joined a running space as at least as full as the
+// space's versions would make an average node. This *floor* ends once the space is fully protected
+// and at most half full. See journal/capacity-rule.md.
 #pragma once
 
 #include <cstdint>
@@ -33,7 +35,7 @@ struct SpaceDemand {
   std::function<void()> request_update;
 };
 
-// The least usage of one resource that puts find. It is 0 without a demand.
+// The floor for one resource. It is 0 until SetDemand.
 class UsageFloor {
  public:
   // Returns what one replica of a stream takes of the resource.

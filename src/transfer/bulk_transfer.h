@@ -1,3 +1,11 @@
+// The interface of this module. One fetch passes through these layers:
+//   ChunkFetcher: finds or creates the CopyFetch of the call's copy and traffic class.
+//   CopyFetch: divides the missing chunks (ChunkQueue) among the paths of all calls for that copy.
+//   SourceSet and DetourSet: open and replace one call's direct and relayed paths.
+//   FetchPath: keeps batches of chunks in flight on the connections of one route.
+//   ChunkTransport: reads one batch, over TCP or in the simulator.
+// BulkServer is the source's side. LinkScheduler orders the connections on each end's link. relay/
+// builds on this interface for objects with many readers. See docs/transfers.md.
 #pragma once
 
 #include <cstdint>

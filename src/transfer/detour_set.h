@@ -9,12 +9,13 @@
 
 namespace rostrum {
 
-// The paths of one Fetch call that pass through relays.
+// The *detours* of one Fetch call: paths that reach a source through a third node, the relay.
 //
-// A detour is compared with the direct connections that run at the same time. If the link of either
-// end is full, all of them get about the same rate, so only a slow path lets a detour win. Behind
-// long queues, a trial of two chunks measures only the round trip, so a long fetch that is late
-// starts all of its detours at full rate instead (journal/detours-of-late-transfers.md).
+// A detour starts as a trial, and stays only if it is faster than the direct connections that run
+// at the same time. If the link of either end is full, all of them get about the same rate, so only
+// a slow path lets a detour win. Behind long queues, a trial of two chunks measures only the round
+// trip, so a long fetch that is late starts all of its detours at full rate instead
+// (journal/detours-of-late-transfers.md).
 class DetourSet {
  public:
   DetourSet(const FetchServices& services, ChunkQueue& queue, FetchPath::Listener& listener,

@@ -50,7 +50,8 @@ class Catalog {
   const NameTable& names() const { return names_; }
   const VersionTable& versions() const { return versions_; }
   const StepIndex& steps() const { return step_index_; }
-  // Also has those of a name that equals its stream.
+  // The live versions whose step a higher version of their name has put again. Unlike `steps`, it
+  // includes a name that equals its stream.
   const StepIndex& superseded_steps() const { return superseded_index_; }
   // A deterministic estimate that includes the indexes.
   uint64_t memory_bytes() const { return memory_bytes_ + reclaimed_names_.header().charged_bytes; }
@@ -79,9 +80,10 @@ class Catalog {
   VersionRow& GetMutableVersion(VersionId id) { return versions_.GetMutableRow(id); }
   VersionRecord MakeRecord(VersionId id) const;
 
-  // Also finds a reclaimed name. Its id is valid only for reading, and until the next call.
+  // Finds a name, also a reclaimed one. The id of that is valid only for reading, and until the
+  // next call.
   std::optional<NameId> ReadName(std::string_view name) const;
-  // Also finds a reclaimed name, which gets a row again.
+  // Finds a name, and gives a reclaimed one a row again.
   std::optional<NameId> FindNameForUpdate(std::string_view name);
   // Like VisitNames, with the reclaimed names. `pattern` must be within one stream.
   void VisitAllNames(std::string_view pattern, std::string_view start_after,

@@ -77,8 +77,7 @@ struct NameDetails {
 struct NameRow {
   boost::container::string text;  // Has 22 characters in 24 bytes; std::string has 15 in 32.
   Version latest_version = 0;
-  uint64_t min_put_timestamp =
-      0;  // The highest timestamp that PutHistory has evicted for this name.
+  uint64_t min_put_timestamp = 0;  // Exclusive: the highest that PutHistory has evicted.
   NumberHistory sequences;
   NumberHistory steps;
   SparseField<NameDetails> details;

@@ -10,8 +10,9 @@
 
 namespace rostrum {
 
-// For each client, an upper bound on the timestamps of its puts that PutHistory has evicted. The
-// clients with the highest bounds have their own, so a clock that is ahead affects nobody else.
+// For each client, the timestamp that its new puts must exceed: an upper bound on those of its puts
+// that PutHistory has evicted. The clients with the highest bounds have their own, so a clock that
+// is ahead affects no other client.
 class ClientMinTimestamps {
  public:
   static constexpr size_t kMaxClientCount = 4096;

@@ -7,6 +7,7 @@
 
 namespace rostrum {
 
+// These two answer IsNameLaggingRequest and SkipOmittedStepsRequest.
 NameLag GetNameLag(const ShardState& state, std::string_view name);
 std::optional<int64_t> SkipOmittedSteps(const Catalog& catalog,
                                         const SkipOmittedStepsRequest& request);

@@ -1,3 +1,4 @@
+// Reads and restores what a name has apart from its live versions, for archives and checkpoints.
 #pragma once
 
 #include "directory/state/catalog.h"

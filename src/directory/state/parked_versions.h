@@ -10,8 +10,8 @@
 
 namespace rostrum {
 
-// The versions that groups have parked, so that the shard's next leader does not deliver them.
-// An entry lapses when its version retires or is acknowledged, and is erased when room is needed.
+// The versions that groups have parked, so that the shard's next leader does not deliver them. An
+// entry expires when its version retires or is acknowledged, and is erased when the table is full.
 class ParkedVersions {
  public:
   struct Entry {

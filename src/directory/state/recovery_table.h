@@ -8,9 +8,9 @@
 
 namespace rostrum {
 
-// What a shard cannot know after `rostrum recover`: the lost entries may have given any name
-// further versions. Their numbers are skipped and read as lost, and so does the latest version
-// until the name's next put (P2, P5). A name is updated by that put, so a recovery visits none.
+// Tracks which versions `rostrum recover` may have lost. The lost log entries may have given any
+// name further versions. Their numbers are skipped and read as lost, and so does the latest version
+// until the name's next put (P2, P5). That put updates the name, so a recovery visits none.
 class RecoveryTable {
  public:
   // Snapshots store it, so only append to it.

@@ -7,8 +7,9 @@
 
 namespace rostrum {
 
-// What keeps the answers for a name's integer sequences right after a rollback that reaches beyond
-// its SequenceSteps. Snapshots and archives store it, so only append to its fields.
+// Decides whether a name's integer sequence has survived a rollback, if the name's SequenceSteps no
+// longer has the step of that sequence. Snapshots and archives store it, so only append to its
+// fields.
 struct RetainedSequences {
   // The integers up to `max_number`, at a rollback to `step`.
   struct Bound {

@@ -58,8 +58,8 @@ class ShardReader : public EventSource {
   }
 
  private:
-  // True if the lookup waits for a step that a restarted stage is expected to put again.
   bool IsUnconfirmed(std::string_view name) const;  // See NameDetails.
+  // True if the lookup waits for a step that a restarted stage is expected to put again.
   bool IsAwaitingRepeat(const LookupRequest& request) const;
   // Includes the numbers that the entries lost in a recovery may have used.
   Version GetHighestNumber(const NameRow& name) const;

@@ -50,6 +50,7 @@ class ShardSnapshotSource : public raft::SnapshotSource {
   uint64_t* checksum_;
 };
 
+// Rebuilds a ShardState from the parts of a ShardSnapshotSource.
 class ShardRestorer {
  public:
   // Pass a new state with the first part. The state is usable after the last part.

@@ -12,7 +12,7 @@
 
 namespace rostrum {
 
-// How often each unacknowledged version has been delivered in vain, and which ones are parked.
+// The number of failed deliveries of each unacknowledged version, and which ones are parked.
 // It starts with the parked versions in the shard's log. The other counts end with the term.
 class FailedDeliveries {
  public:

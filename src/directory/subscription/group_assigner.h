@@ -72,7 +72,8 @@ class GroupAssigner {
   PlannedTransfer RemovePlan(ObjectId object);
   void RecordProgress(MemberModel& member, const ReportMemberRequest& report);
   void AdoptTransfer(MemberModel& member, const BacklogOffer& offer);
-  // Otherwise one slow transfer may be chance, and a path needs further ones to count as slow.
+  // True if slow paths delay over an eighth of the group's names. If not, one slow transfer may be
+  // chance, and a path needs further ones to count as slow.
   bool AreSlowPathsCommon() const;
   void RecordTransferTime(const MemberModel& member, const TransferTime& time);
   // An unavailable member gets a name only if no other matches it.

@@ -38,7 +38,7 @@ struct GroupTunables {
 
   // A polling member keeps a name whose version it has held for this multiple of its usual time.
   double overdue_factor = 2;
-  // It also keeps it if it has acknowledged nothing for this long.
+  // A polling member also keeps a name if it has acknowledged nothing for this long.
   Duration max_handover_wait = std::chrono::seconds(60);
 
   Duration GetReportInterval(uint64_t member_count) const {

@@ -67,7 +67,8 @@ struct MemberForecast {
   bool has_backlog = false;  // More versions wait than one burst of its names has.
 };
 
-// What a group's assigner knows about one member: a server with a link in front of it.
+// What a group's assigner knows about one member. It models two queues in series: the link that
+// receives the versions, and the process that computes on them.
 class MemberModel {
  public:
   MemberModel(SubscriptionId id, uint32_t attempt, MemberDescription description,

@@ -10,12 +10,12 @@
 
 namespace rostrum {
 
-// The rollbacks that a shard's leader expects. A rollback exempts the versions that commit after
-// its call, but its event would make a consumer discard them, so their events wait for it. So do
-// the puts with a sequence, because a name's history does not record that a retired version was
-// exempt.
+// Holds back events and puts that a running rollback must not overtake. A rollback exempts the
+// versions that commit after its call began. If their events preceded the rollback's, a consumer
+// would discard them, so they wait. So do the puts with a sequence, because a name's history does
+// not record that a retired version was exempt.
 //
-// A hold begins as soft state, when the call reads the shard's clock. Once the rollback is
+// A *hold* begins as soft state, when the call reads the shard's clock. Once the rollback is
 // prepared, the log has it. The home shard then aborts the rollback unless every hold still has its
 // id, and has admitted no such put. Calls of one scope share a hold, which ends with the first of
 // their rollbacks. The puts that this releases abort only the calls that have timed out.

@@ -24,7 +24,7 @@ class PutSchedule {
   void RecordPlan(const PlanVersionRequest& request, SubscriptionId member, TimePoint now);
   void RecordArrival(std::string_view name, ObjectId object, TimePoint now);
   void MoveName(std::string_view name, SubscriptionId member);
-  // A harmed name's latest transfer has had a slow path, and that has delayed the name.
+  // Records whether a slow path has delayed the latest transfer of `name`.
   void SetDelayed(std::string_view name, bool is_delayed);
   size_t delayed_count() const { return delayed_names_.size(); }
   // The name's next put is expected to go to another member.

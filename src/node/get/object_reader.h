@@ -77,7 +77,7 @@ class ObjectReader {
   IndirectFetcher indirect_fetcher_;
   PollAggregator polls_;
   DurationHistogram handoff_times_;
-  // A read of about this size has waited for RAM in vain, as it does while views fill the arena.
+  // A read of about this size has timed out waiting for RAM, as it does while views fill the arena.
   // Reads of at least this size do not wait until one of them is admitted.
   uint64_t refused_size_ = kNoRefusedSize;
 };

@@ -7,8 +7,8 @@
 
 namespace rostrum {
 
-// Tells the store of a node that has joined a running space what that space's versions need, for as
-// long as it needs that. See store/usage_floor.h. It asks again only after the store has used the
+// Supplies the SpaceDemand from which the store of a node that has joined a running space computes
+// its usage floor (store/usage_floor.h). It asks the shards again only after the store has used the
 // last answer, so an idle node sends nothing (I10).
 class DemandMonitor {
  public:

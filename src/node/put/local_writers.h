@@ -22,8 +22,9 @@ struct ListLocalWritersRequest {
   RunId run = 0;
 };
 
-// The names that this host writes in the newest run of each stream. An omitted name only makes
-// `rostrum run` restart the stage after the death of an unrelated host.
+// Records the names that clients on this host put in the newest run of each stream. From these,
+// `rostrum run` knows whether a dead host had a rank of its stage. If a name is missing here, it
+// only restarts the stage needlessly.
 class LocalWriters {
  public:
   LocalWriters(Rpc& rpc, const ClusterView& view);

@@ -14,7 +14,8 @@ class PutAdmission {
   PutAdmission(EventLoop& loop, ClusterView& view, LeaderClient& leaders)
       : loop_(loop), view_(view), leaders_(leaders) {}
 
-  // See IsNameLaggingRequest. False without an answer.
+  // True if other versions may be unable to retire until `name` has a further one, so that its put
+  // may use the reserve. False if its shard does not answer. See IsNameLaggingRequest.
   Task<bool> IsNameLagging(const std::string& name);
 
   // Adds the streams and groups that hold the space to a kBackpressure error.

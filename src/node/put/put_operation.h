@@ -50,7 +50,7 @@ class PutOperation {
   Task<Result<session::PutReply>> Commit(uint64_t checksum, TimePoint deadline);
 
  private:
-  // Repeats `attempt` until it succeeds, fails for good, or the put is decided.
+  // Repeats `attempt` until it succeeds, fails permanently, or the put is decided.
   Task<Status> RetryWhileRefused(Task<Status> (PutOperation::*attempt)(TimePoint),
                                  TimePoint deadline);
   Task<Status> AttemptReservation(TimePoint deadline);

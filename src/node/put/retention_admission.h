@@ -9,8 +9,10 @@
 
 namespace rostrum {
 
-// Adapts the capacity that a put leaves free to what its stream needs for a retirement (I19). It
-// asks no shard while this node has ample capacity.
+// Adjusts how much capacity a put must leave free, so that its stream can always reach its next
+// retirement (I19): a put that replaces a version may use the reserve, and a name that is ahead in
+// its run leaves capacity to the slower names. It asks the shards only when this node is short of
+// capacity.
 class RetentionAdmission {
  public:
   RetentionAdmission(EventLoop& loop, ClusterView& view, LeaderClient& leaders, Store& store)

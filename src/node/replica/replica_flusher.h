@@ -29,9 +29,12 @@ struct ListSavedCopiesRequest {
 };
 
 // Syncs every replica to disk before a shutdown. All nodes may do that at once and run out of time
-// or space, so each starts with the replicas whose FlushRole is first. A node that is short of
-// space also asks the other holders, and writes last what they have saved. If its last flush would
-// still lose versions, they replace spilled replicas that another holder has synced.
+// or space, so the order aims to save one replica of every version first:
+//   1. The node writes the replicas whose FlushRole is first, and then the others.
+//   2. If it is short of space, it asks the other holders, its *partners*, and writes last what
+//     they have saved.
+//   3. If its last flush would still lose versions, it deletes spilled replicas that a partner has
+//     synced, and writes the unsaved ones into that space.
 class ReplicaFlusher {
  public:
   ReplicaFlusher(Rpc& rpc, ClusterView& view, Store& store, ReplicaClaims& claims);

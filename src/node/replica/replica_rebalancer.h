@@ -20,10 +20,12 @@ struct RebalancingTunables {
   }
 };
 
-// Moves replicas from a full node to nodes that are well below their limits. Repair fills the
-// survivors of a failure, and a put needs capacity in several domains. So a domain that returned
-// empty would otherwise stay empty, and the space would refuse puts below its usable capacity.
-// A node that is above its limit fills others up to theirs, or puts would exceed that capacity.
+// Moves replicas from a full node to nodes that are well below their limits. After a failure,
+// repair fills the surviving domains, and the failed one may return empty. A put needs capacity in
+// several domains, so without these moves the space would refuse puts below its usable capacity.
+//
+// A node that is above its limit may fill the others up to theirs. Puts would otherwise take that
+// space, and exceed the usable capacity.
 class ReplicaRebalancer {
  public:
   ReplicaRebalancer(EventLoop& loop, ClusterView& view, Store& store, ReplicaClaims& claims,

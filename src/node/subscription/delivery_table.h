@@ -17,11 +17,13 @@
 
 namespace rostrum {
 
-// The events that a group member holds, that is, has received and not acknowledged, and what they
-// show about its speed. The shards report the acknowledgements, whoever has made them.
+// The events that a group member *holds*, that is, has received and not acknowledged, and what they
+// show about its speed. The shards report each acknowledgement of a held event, whoever has made
+// it.
 //
-// They do not for a "detached" event, whose name has gone to another member or has not come back
-// since the client changed its node. Such an event counts only towards `max_in_flight`.
+// An event is *detached* if its name has gone to another member, or has not come back since the
+// client changed its node. The shards do not report its acknowledgement, and it counts only towards
+// `max_in_flight`.
 class DeliveryTable {
  public:
   struct HeldEvent {
@@ -33,9 +35,9 @@ class DeliveryTable {
   DeliveryTable(EventLoop& loop, const GroupTunables& tunables)
       : loop_(loop), tunables_(tunables), meter_(tunables.averaging_time) {}
 
-  // Otherwise the delivery table forgets the oldest events of a member that holds very many.
+  // Removes the limit on the number of held events, beyond which the table forgets the oldest.
   void TrackAllDeliveries() { tracks_all_deliveries_ = true; }
-  // Otherwise ForgetName leaves no detached events.
+  // Makes ForgetName keep the name's events as detached ones, instead of erasing them.
   void TrackDetachedEvents() { tracks_detached_events_ = true; }
 
   void RecordDelivery(const ShardEvent& event, bool is_first_of_poll);
@@ -84,7 +86,7 @@ class DeliveryTable {
   std::vector<std::string> TakeOverdueNames();
   // Returns for how long no further handover of a name that it keeps should be tried.
   Duration GetKeepTime() const;
-  // False for a while after the member has kept a name, since another handover would wait in vain.
+  // False for a while after the member has kept a name, since another handover would time out.
   bool CanHandOverHeldNames() const { return loop_.HasPassed(handover_resume_time_); }
 
   // Sets the fields that concern held events.
