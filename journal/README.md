@@ -94,6 +94,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Reserves for every resource, and the flush onto small disks](full-space.md)
 - [Repair before puts in a full space](repair-in-a-full-space.md)
 - [Nodes that join a full space](joined-nodes-in-a-full-space.md)
+- [Merging underfilled blocks for a refused repair](block-merging.md)
 - [Capacity faults that remain](capacity-limits-that-remain.md)
 - [Verifying small objects after a resume](verification-at-resume.md)
 

@@ -51,17 +51,6 @@ node's limit before it. Refusing all of them would have made each restart visibl
 With one stream, repair left an eighth of it free, and so stopped at 95% of the limits, while lagging names fill 94% and rounding adds to that. It now leaves
 the eighth of what the stream may hold by puts, which is the reserve that the next stage had before the failure. It stops at 99% with three racks.
 
-## What remains
+## Small durable objects
 
-Small durable objects can take more disk after a repair than after their puts, if those were synced in larger batches. With 6 KiB objects and new names, 9 of 377 seeds
-left a few versions waiting for capacity. `status` reports those, and they are repaired as versions retire.
-
-| Option | Result |
-| --- | --- |
-| The floor counts whole sectors | 3 of 400 seeds. It helps only nodes that have joined. |
-| The floor counts a block for each replica | Not tried. A replaced node of a space that batches have filled would see it above its limit, and refuse outputs. |
-| Every durable replica counts as a block of its own | Sound, but 100-byte objects would lose over nine tenths of their capacity. |
-| Repair compacts its packs when it is refused | The right fix, and not built. |
-
-`DurableCapacityTest` has it as an expected failure, which needs no restart, so `RollingRestartTest` gives durable streams objects of 16 KiB.
-Their blocks differ by only a fifth, but seed 857 of the first 1,184 still left 4 of 115 versions waiting.
+They could take more disk after a repair than after their puts. [Merging their blocks](block-merging.md) fixed that.

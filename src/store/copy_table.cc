@@ -96,6 +96,11 @@ void CopyTable::UpdateResidency(StoredCopy& copy) {
   copy.residency = residency;
 }
 
+void CopyTable::BeginDiskOperation(StoredCopy& copy) {
+  copy.disk_operation.emplace(loop_);
+  UpdateResidency(copy);
+}
+
 void CopyTable::FinishDiskOperation(StoredCopy& copy, const Status& status) {
   copy.disk_operation.value().SetValue(status);
   copy.disk_operation.reset();

@@ -42,6 +42,8 @@ class CopyTable {
 
   // Call after the tiers, the completeness or the disk operation of `copy` have changed.
   void UpdateResidency(StoredCopy& copy);
+  // Sets `copy.disk_operation`.
+  void BeginDiskOperation(StoredCopy& copy);
   // Resolves and clears `copy.disk_operation`.
   void FinishDiskOperation(StoredCopy& copy, const Status& status);
   void PromoteToReplica(StoredCopy& copy);

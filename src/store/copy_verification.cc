@@ -13,6 +13,8 @@ Status MakeTierChangeError() {
   return {ErrorCode::kCancelled, "the copy changed tiers during its verification"};
 }
 
+}  // namespace
+
 // One chunk takes about 50 us, after which the loop runs its other callbacks.
 Task<Status> VerifyMemory(EventLoop& loop, const StoredCopy& copy, const ArenaBuffer& memory) {
   for (uint32_t index = 0; index < copy.GetDescriptor().GetChunkCount(); ++index) {
@@ -23,8 +25,6 @@ Task<Status> VerifyMemory(EventLoop& loop, const StoredCopy& copy, const ArenaBu
   }
   co_return Status();
 }
-
-}  // namespace
 
 Task<Status> CopyVerifier::VerifyCopy(std::shared_ptr<StoredCopy> copy, VerificationScope scope) {
   if (std::exchange(copy->is_verified_by_scan, false) && scope.accepts_scan &&

@@ -7,6 +7,9 @@
 
 namespace rostrum {
 
+// Fails with kCorruption if a chunk in `memory` does not have its checksum in `copy`.
+Task<Status> VerifyMemory(EventLoop& loop, const StoredCopy& copy, const ArenaBuffer& memory);
+
 // Checks complete copies in each tier that has them, and restores one tier from the other. An error
 // never deletes a copy's last bytes (I18). Store documents the public methods.
 class CopyVerifier {

@@ -134,19 +134,24 @@ Task<Status> DiskTier::RelocateChunk(StoredCopy& copy, const DiskLocation& locat
 }
 
 Task<Status> DiskTier::WriteBatch(PackBatch batch) {
+  const Result<std::vector<DiskLocation>> locations =
+      co_await WritePackBlocks(batch, /*is_spill=*/true);
+  ROSTRUM_CO_RETURN_IF_ERROR(locations);
+  for (size_t index = 0; index < locations->size(); ++index)
+    batch.copies()[index]->SetDiskLocation((*locations)[index]);
+  co_return Status();
+}
+
+Task<Result<std::vector<DiskLocation>>> DiskTier::WritePackBlocks(PackBatch& batch, bool is_spill) {
   const DiskSpace::BlockList blocks = space_.AllocatePackBlocks(batch.block_lengths());
   if (blocks.empty()) co_return MakeDiskFullError();
   const StagingPool::Buffer buffer = co_await internal_buffers_.Acquire();
   const uint64_t start = blocks.front()->range.offset;
   const MutableByteView data = buffer->bytes().first(blocks.back()->range.GetEnd() - start);
-  const std::vector<DiskLocation> locations = batch.EncodeBlocks(blocks, data);
-  ROSTRUM_CO_RETURN_IF_ERROR(
-      co_await WriteSectors(blocks.front(), start, data, buffer, /*is_spill=*/true));
+  std::vector<DiskLocation> locations = batch.EncodeBlocks(blocks, data);
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await WriteSectors(blocks.front(), start, data, buffer, is_spill));
   for (const std::shared_ptr<DiskBlock>& block : blocks) space_.MarkWritten(*block);
-  for (size_t index = 0; index < locations.size(); ++index) {
-    batch.copies()[index]->SetDiskLocation(locations[index]);
-  }
-  co_return Status();
+  co_return locations;
 }
 
 Task<Status> DiskTier::WriteSectors(std::shared_ptr<DiskBlock> block, uint64_t offset,

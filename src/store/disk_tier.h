@@ -35,6 +35,8 @@ class DiskTier {
   // adds the header. A copy whose sync failed keeps its block until a new one has been written.
   Task<Status> WriteCopy(std::shared_ptr<StoredCopy> copy);
   Task<Status> WriteBatch(PackBatch batch);
+  // WriteBatch that returns the locations instead of setting them. Only spill is paced.
+  Task<Result<std::vector<DiskLocation>>> WritePackBlocks(PackBatch& batch, bool is_spill);
 
   // Reads a complete copy into `destination` or, if that is null, only verifies it.
   Task<Status> ReadCopy(std::shared_ptr<StoredCopy> copy, std::shared_ptr<ArenaBuffer> destination);

@@ -378,15 +378,16 @@ std::string ReplicaAdmission::DescribeDiskLimit() const {
 
 bool ReplicaAdmission::MayPutInMemory(const ObjectDescriptor& object) const {
   const uint64_t size = Arena::GetFootprint(object);
-  return GetUnwrittenBytes() + table_.GetResidentBytes(Residency::kWriting) + size +
-                 GetNextStageMemoryBytes() <=
+  const uint64_t writing_bytes =
+      SubtractSaturating(table_.GetResidentBytes(Residency::kWriting), spiller_.requested_bytes());
+  return GetUnwrittenBytes() + writing_bytes + size + GetNextStageMemoryBytes() <=
              arena_.GetCapacity() ||
          table_.GetStreamHolding(GetStreamName(object.name)).byte_count < GetNextStageMemoryBytes();
 }
 
 uint64_t ReplicaAdmission::GetUnwrittenBytes() const {
   return table_.GetResidentBytes(Residency::kFilling) + table_.GetResidentBytes(Residency::kDirty) +
-         table_.GetResidentBytes(Residency::kMoving);
+         table_.GetResidentBytes(Residency::kMoving) + spiller_.requested_bytes();
 }
 
 uint64_t ReplicaAdmission::GetFreeBytes() const {

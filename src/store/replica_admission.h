@@ -104,7 +104,7 @@ class ReplicaAdmission {
   // The copies that the streams of `retained_counts_` other than `stream` have yet to take.
   uint64_t GetRetentionReserve(std::string_view stream) const;
   uint64_t GetMeanObjectBytes() const;
-  uint64_t GetUnwrittenBytes() const;
+  uint64_t GetUnwrittenBytes() const;  // Of the replicas that have no disk space yet.
   uint64_t GetNodeCapacity() const;
   uint64_t GetNextStageMemoryBytes() const { return arena_.GetCapacity() / 16; }
   // What all streams together leave to a new one with objects of `size`.

@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "base/scope_exit.h"
+#include "store/arena.h"
 
 namespace rostrum {
 namespace {
@@ -130,7 +131,7 @@ void Spiller::StartPackWrite(std::vector<StoredCopy*> victims) {
   PackBatch batch(GetSpillableBytes(/*is_pack=*/true));
   const auto add_victim = [&](StoredCopy* copy) {
     if (!IsPackable(*copy) || !batch.Add(copy->shared_from_this())) return false;
-    MarkWriting(*copy);
+    table_.BeginDiskOperation(*copy);
     return true;
   };
   while (!victims.empty() && std::ranges::all_of(victims, add_victim)) victims = SampleVictims();
@@ -139,13 +140,8 @@ void Spiller::StartPackWrite(std::vector<StoredCopy*> victims) {
 }
 
 void Spiller::StartFileWrite(const std::shared_ptr<StoredCopy>& copy) {
-  MarkWriting(*copy);
+  table_.BeginDiskOperation(*copy);
   tasks_.Spawn(RunWrite({copy}, disk_.WriteCopy(copy)));
-}
-
-void Spiller::MarkWriting(StoredCopy& copy) {
-  copy.disk_operation.emplace(loop_);
-  table_.UpdateResidency(copy);
 }
 
 Task<> Spiller::RunWrite(CopyList copies, Task<Status> write) {
@@ -194,8 +190,9 @@ Task<Status> Spiller::WriteCopyInOrder(std::shared_ptr<StoredCopy> copy) {
 
 void Spiller::RequestWrite(const std::shared_ptr<StoredCopy>& copy) {
   if (!IsPackable(*copy) || !copy->IsInMemory()) return StartFileWrite(copy);
-  MarkWriting(*copy);
+  table_.BeginDiskOperation(*copy);
   requested_copies_.push_back(copy);
+  requested_bytes_ += Arena::GetFootprint(copy->GetDescriptor());
   if (requested_writes_.GetTaskCount() == 0) requested_writes_.Spawn(WriteRequestedCopies());
 }
 
@@ -203,6 +200,7 @@ Task<> Spiller::WriteRequestedCopies() {
   while (!requested_copies_.empty()) {
     PackBatch batch(kMaxPackFileBytes);
     while (!requested_copies_.empty() && batch.Add(requested_copies_.front())) {
+      requested_bytes_ -= Arena::GetFootprint(requested_copies_.front()->GetDescriptor());
       requested_copies_.pop_front();
     }
     CopyList copies = batch.copies();

@@ -39,6 +39,10 @@ class Spiller {
   // chunk, and none of them survives a SIGKILL before its last write.
   Task<Status> WriteCopyInOrder(std::shared_ptr<StoredCopy> copy);
 
+  // The copies that wait for the next batch of WriteCopy. They have no disk space yet, although
+  // their residency is kWriting.
+  uint64_t requested_bytes() const { return requested_bytes_; }
+
   // Returns by how much `watermark` would be exceeded with `added_bytes` more of replicas.
   uint64_t GetExcessBytes(Watermark watermark, uint64_t added_bytes = 0) const;
 
@@ -67,7 +71,6 @@ class Spiller {
   void StartPackWrite(std::vector<StoredCopy*> victims);
   void StartFileWrite(const std::shared_ptr<StoredCopy>& copy);
   void RequestWrite(const std::shared_ptr<StoredCopy>& copy);
-  void MarkWriting(StoredCopy& copy);
   Task<> RunWrite(CopyList copies, Task<Status> write);
   Task<> WriteRequestedCopies();
 
@@ -91,6 +94,7 @@ class Spiller {
   Notifier ordered_write_finished_{loop_};
   // Small copies that WriteCopy waits for. Those that arrive during one write share the next.
   std::deque<std::shared_ptr<StoredCopy>> requested_copies_;
+  uint64_t requested_bytes_ = 0;
   TaskGroup requested_writes_;
   TaskGroup tasks_;
 };

@@ -10,6 +10,7 @@
 #include "store/admission.h"
 #include "store/arena_compactor.h"
 #include "store/block_displacement.h"
+#include "store/block_merger.h"
 #include "store/capacity_manager.h"
 #include "store/copy_verification.h"
 #include "store/disk_monitor.h"
@@ -246,16 +247,16 @@ class TieredStore final : public Store {
   }
 
   Task<Result<uint64_t>> MoveToMemory(std::shared_ptr<Copy> copy, CopyFilter is_movable) override {
-    // It evicts as a read does. Unread prefetches must not keep a durable put from the disk (I19).
-    const CopyLoader load_copy = [this](std::shared_ptr<StoredCopy> stored_copy) {
-      return LoadIntoMemory(std::move(stored_copy), CopyPurpose::kRead, loop_.GetTime());
-    };
-    auto move =
-        MoveBlockToMemory(load_copy, table_, AsStoredCopy(std::move(copy))->GetDiskLocation().block,
-                          std::move(is_movable));
+    auto move = MoveBlockToMemory(load_copy_, table_,
+                                  AsStoredCopy(std::move(copy))->GetDiskLocation().block,
+                                  std::move(is_movable));
     const Result<uint64_t> byte_count = co_await move;
     if (byte_count.ok() && *byte_count > 0) spiller_.RecordDisplacement();
     co_return byte_count;
+  }
+
+  Task<> MergeBlocks(std::vector<ObjectId> objects, DiskSpaceProvider provide_disk_space) override {
+    return merger_.MergeBlocks(std::move(objects), std::move(provide_disk_space));
   }
 
   Task<Status> VerifyCopy(std::shared_ptr<Copy> copy, VerificationScope scope) override {
@@ -530,6 +531,11 @@ class TieredStore final : public Store {
   CapacityManager capacity_;
   CopyVerifier verifier_{loop_, table_, space_, disk_, spiller_};
   PackCompactor compactor_{loop_, *this, table_, space_, verifier_};
+  // It evicts as a read does. Unread prefetches must not keep a durable put from the disk (I19).
+  const CopyLoader load_copy_ = [this](std::shared_ptr<StoredCopy> copy) {
+    return LoadIntoMemory(std::move(copy), CopyPurpose::kRead, loop_.GetTime());
+  };
+  BlockMerger merger_{loop_, table_, space_, disk_, load_copy_};
   DiskMonitor monitor_{loop_, queue_, space_};
   ArenaCompactor arena_compactor_{loop_, *arena_, table_};
   ReaderPins reader_pins_;

@@ -114,6 +114,8 @@ class Store {
  public:
   using CopyFilter = std::function<bool(const Copy&)>;
   using StreamFilter = std::function<bool(std::string_view stream)>;
+  // Frees about that many bytes of the disk, which spill leaves until the result is destroyed.
+  using DiskSpaceProvider = std::function<Task<std::shared_ptr<void>>(uint64_t byte_count)>;
   // The open streams with `keep_last` or `keep_steps`, and that value.
   using RetainedCounts = std::vector<std::pair<std::string, uint64_t>>;
 
@@ -198,6 +200,10 @@ class Store {
   // disk space that it releases, or an error of LoadCopy.
   virtual Task<Result<uint64_t>> MoveToMemory(std::shared_ptr<Copy> copy,
                                               CopyFilter is_movable) = 0;
+  // Rewrites those of `objects` that are in underfilled disk blocks into full ones, until that has
+  // freed a sixteenth of the disk. It calls `provide_disk_space` only if there are such blocks.
+  virtual Task<> MergeBlocks(std::vector<ObjectId> objects,
+                             DiskSpaceProvider provide_disk_space) = 0;
   // True if SyncCopy needs no further disk space for `copy`.
   virtual bool IsOnDisk(const Copy& copy) const = 0;
   virtual bool IsSynced(const Copy& copy) const = 0;

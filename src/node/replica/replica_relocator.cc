@@ -4,11 +4,18 @@
 
 #include "base/errors.h"
 #include "base/scope_exit.h"
+#include "store/admission.h"
 #include "store/disk_monitor.h"
 #include "store/pack_batch.h"
 #include "store/spill_format.h"
 
 namespace rostrum {
+namespace {
+
+// Limits the passes over a node's replicas to a few percent of the loop's time.
+constexpr Duration kPassIntervalPerReplica = std::chrono::microseconds(5);
+
+}  // namespace
 
 Task<Status> ReplicaRelocator::RunRepair(const ReplicateVersionRequest& request,
                                          const CopyOptions& options, const Attempt& attempt) {
@@ -16,6 +23,7 @@ Task<Status> ReplicaRelocator::RunRepair(const ReplicateVersionRequest& request,
   if (request.replaces && is_compacting_)
     co_return Status(ErrorCode::kBackpressure, "the node is compacting");
   const Status status = co_await AttemptWithDiskSpace(request, options, attempt);
+  if (status.code() == ErrorCode::kBackpressure) StartBlockMerging(options.purpose);
   if (status.code() != ErrorCode::kBackpressure || !request.may_compact || request.is_conversion ||
       is_compacting_ || !loop_.HasPassed(next_compaction_time_)) {
     co_return status;
@@ -50,7 +58,10 @@ Task<Status> ReplicaRelocator::AttemptWithDiskSpace(const ReplicateVersionReques
 }
 
 Task<std::shared_ptr<void>> ReplicaRelocator::ProvideDiskSpace(const ObjectDescriptor& object) {
-  const uint64_t length = BlockLayout(object).GetLength();
+  return ProvideDiskBytes(BlockLayout(object).GetLength());
+}
+
+Task<std::shared_ptr<void>> ReplicaRelocator::ProvideDiskBytes(uint64_t length) {
   auto reservation = ReserveDiskSpace(length);
   const uint64_t missing_bytes =
       SubtractSaturating(reserved_disk_bytes_, store_.GetLoad().available_disk_bytes);
@@ -65,6 +76,7 @@ Task<std::shared_ptr<void>> ReplicaRelocator::ProvideDiskSpace(const ObjectDescr
 
 void ReplicaRelocator::HandleRefusedPut(const ObjectDescriptor& object,
                                         const CopyOptions& options) {
+  StartBlockMerging(options.purpose);
   if (disk_space_holder_.GetTaskCount() == 0 && options.purpose != CopyPurpose::kDelivery &&
       store_.HasCapacityFor(object, options)) {
     disk_space_holder_.Spawn(HoldDiskSpace(object));
@@ -75,6 +87,23 @@ Task<> ReplicaRelocator::HoldDiskSpace(ObjectDescriptor object) {
   constexpr Duration kHoldTime = std::chrono::seconds(1);  // A put retries within 300 ms.
   const std::shared_ptr<void> reservation = co_await ProvideDiskSpace(object);
   co_await Sleep(loop_, kHoldTime);
+}
+
+void ReplicaRelocator::StartBlockMerging(CopyPurpose refused_purpose) {
+  if (block_merging_.GetTaskCount() == 0 &&
+      (IsRepairPurpose(refused_purpose) || refused_purpose == CopyPurpose::kRestore)) {
+    block_merging_.Spawn(MergeBlocks());
+  }
+}
+
+Task<> ReplicaRelocator::MergeBlocks() {
+  constexpr Duration kMinPassInterval = std::chrono::milliseconds(100);
+  std::vector<ObjectId> objects = co_await claims_.ListObjects(loop_);
+  const Duration pass_interval = kMinPassInterval + std::ssize(objects) * kPassIntervalPerReplica;
+  auto merging = store_.MergeBlocks(std::move(objects),
+                                    std::bind_front(&ReplicaRelocator::ProvideDiskBytes, this));
+  co_await merging;
+  co_await Sleep(loop_, pass_interval);
 }
 
 Task<Result<uint64_t>> ReplicaRelocator::MoveToMemory(std::shared_ptr<Copy> replica) {
@@ -176,8 +205,6 @@ Task<std::shared_ptr<Copy>> ReplicaRelocator::ChooseReplicaToMove(uint64_t max_s
 }
 
 Task<std::shared_ptr<Copy>> ReplicaRelocator::TakeCandidate(TimePoint scan_start_time) {
-  // Limits the passes over a node's replicas to a few percent of the loop's time.
-  constexpr Duration kPassIntervalPerReplica = std::chrono::microseconds(5);
   while (true) {
     if (candidates_.empty() && next_pass_time_ <= scan_start_time) {
       candidates_ = co_await claims_.ListObjects(loop_);

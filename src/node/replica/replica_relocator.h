@@ -33,6 +33,13 @@ class ReplicaRelocator {
 
  private:
   Task<> HoldDiskSpace(ObjectDescriptor object);
+  // ProvideDiskSpace for a block of `length` bytes.
+  Task<std::shared_ptr<void>> ProvideDiskBytes(uint64_t length);
+
+  // Call it after a refusal. The limit of puts has left the disk space for a repair or restore only
+  // if their replicas are packed as densely as those of the puts.
+  void StartBlockMerging(CopyPurpose refused_purpose);
+  Task<> MergeBlocks();
 
   // Spill leaves `byte_count` more bytes free until the result is destroyed.
   std::shared_ptr<void> ReserveDiskSpace(uint64_t byte_count);
@@ -64,6 +71,7 @@ class ReplicaRelocator {
   std::vector<ObjectId> candidates_;
   TimePoint next_pass_time_;
   TaskGroup disk_space_holder_;
+  TaskGroup block_merging_;
 };
 
 }  // namespace rostrum

@@ -152,9 +152,7 @@ class RollingRestartSimulator {
   const bool replaces_disks_ = DrawBelow(2) == 0;
   const bool uses_new_names_ = DrawBelow(2) == 0;
   const Durability durability_ = DrawBelow(4) == 0 ? Durability::kDisk : Durability::kMemory;
-  // Small durable objects have a known issue, which is rare at 16 KiB; see DurableCapacityTest.
-  const uint64_t object_size_ =
-      DrawBelow(2) == 0 && durability_ != Durability::kDisk ? 6 * kKiB : 16 * kKiB;
+  const uint64_t object_size_ = DrawBelow(2) == 0 ? 6 * kKiB : 16 * kKiB;
   uint64_t put_count_ = 0;
   uint64_t refusal_count_ = 0;
 };

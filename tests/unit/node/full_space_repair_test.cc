@@ -145,6 +145,48 @@ TEST_P(FullSpaceRepairTest, DurableReplicaDisplacesSpilledOnesFromAFullDisk) {
   ExpectReadable("snapshot/0", version_count);
 }
 
+// A block of two replicas stays allocated after one has retired, and puts refill what that frees.
+TEST_P(FullSpaceRepairTest, PartlyRetiredBlocksAreMergedUntilTheRepairFits) {
+  StartSpace(3, /*ram_bytes=*/kMiB, /*disk_bytes=*/8 * kMiB);
+  for (Version round = 0, last_version = 0; round < 7; ++round) {
+    const Version first_version = last_version + 1;
+    last_version += PutUntilRefused("snapshot/0", 33 * kKiB);
+    for (Version version = first_version + 1; version <= last_version; version += 2)
+      ASSERT_TRUE(Call(session::RetireRequest{"snapshot/0", version}).ok());
+  }
+  PutUntilRefused("snapshot/0", 33 * kKiB);
+  space_->CrashNode(GetHost(2));
+  EXPECT_EQ(CountUnrepairedVersions(), 0);
+}
+
+// Each durable put takes whole sectors, and spill takes the rest of the disk.
+TEST_P(FullSpaceRepairTest, AgedSpaceWithDurableAndSpilledReplicasIsRepaired) {
+  const auto draw_below = [&](uint64_t limit) { return loop_.GenerateRandom() % limit; };
+  StartSpace(3 + draw_below(2), /*ram_bytes=*/kMiB, /*disk_bytes=*/(2 + draw_below(3)) * kMiB);
+  ChangeStream("checkpoint", StreamOptions{.durability = Durability::kDisk});
+  struct Producer {
+    std::string name;
+    uint64_t size = 0;
+    Version last_version = 0;
+    std::vector<Version> live_versions;
+  };
+  std::array producers = {Producer{"checkpoint/0", 300 + draw_below(8 * kKiB)},
+                          Producer{"snapshot/0", 4 * kKiB + draw_below(59 * kKiB)}};
+  if (draw_below(2) == 0) std::swap(producers[0], producers[1]);
+  for (int round = 0; round < 4; ++round) {
+    for (Producer& producer : producers) {
+      std::erase_if(producer.live_versions, [&](Version version) {
+        return draw_below(3) == 0 && Call(session::RetireRequest{producer.name, version}).ok();
+      });
+      while (TryPut(producer.name, producer.size))
+        producer.live_versions.push_back(++producer.last_version);
+    }
+  }
+  space_->CrashNode(GetHost(2));
+  EXPECT_EQ(CountUnrepairedVersions(), 0);
+  EXPECT_TRUE(TryPut("reduced/0", kSmallBytes));
+}
+
 TEST_P(FullSpaceRepairTest, SmallReplicasMoveUntilALargeOneFits) {
   StartSpace(8);
   ChangeStream("model", StreamOptions{.tolerated_failures = 0});

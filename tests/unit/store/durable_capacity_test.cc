@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "base/future.h"
 #include "store_fixture.h"
 
@@ -9,6 +7,13 @@ namespace {
 // The store is one of three equal nodes.
 class DurableCapacityTest : public StoreFixture {
  protected:
+  DurableCapacityTest() {
+    options_.disk_bytes = 4 * kMiB;
+    RestartStore();
+    store_->SetDurableStreamFilter([](std::string_view /*stream*/) { return true; });
+    store_->SetUsableShares({.durable_bytes = ComputeUsableShare({1, 1, 1}, 1, 1)});
+  }
+
   // Stores objects, and syncs `batch_size` at a time, until the store refuses one.
   ObjectList FillDisk(uint64_t size, CopyPurpose purpose, size_t batch_size) {
     ObjectList objects;
@@ -27,26 +32,141 @@ class DurableCapacityTest : public StoreFixture {
     return objects;
   }
 
-  // After a failure, each survivor needs a replica of every version.
-  bool CanRepairFullSpace(uint64_t size) {
-    options_.disk_bytes = 4 * kMiB;
-    RestartStore();
-    store_->SetDurableStreamFilter([](std::string_view /*stream*/) { return true; });
-    store_->SetUsableShares({.durable_bytes = ComputeUsableShare({1, 1, 1}, 1, 1)});
-    const ObjectList objects = FillDisk(size, CopyPurpose::kPut, /*batch_size=*/16);
-    RemoveObjects(objects);
-    return FillDisk(size, CopyPurpose::kRepair, /*batch_size=*/1).size() >= objects.size() * 3 / 2;
+  Task<> MakeMergeTask(const ObjectList& objects) {
+    std::vector<ObjectId> ids;
+    for (const ObjectDescriptor& object : objects) ids.push_back(object.id);
+    return store_->MergeBlocks(std::move(ids),
+                               [](uint64_t) -> Task<std::shared_ptr<void>> { co_return nullptr; });
   }
+
+  void MergeBlocks(const ObjectList& objects) {
+    TaskGroup merging;
+    merging.Spawn(MakeMergeTask(objects));
+    ASSERT_TRUE(
+        loop_.RunUntil([&] { return merging.GetTaskCount() == 0; }, std::chrono::minutes(1)));
+  }
+
+  // Adds repairs to `objects` one at a time, and merges blocks after each refusal as a node does.
+  void RepairUntilRefused(uint64_t size, ObjectList& objects) {
+    for (ObjectList added; !(added = FillDisk(size, CopyPurpose::kRepair, 1)).empty();) {
+      objects.insert(objects.end(), added.begin(), added.end());
+      MergeBlocks(objects);
+    }
+  }
+
+  // Returns objects that are each in a block of their own, and only on the disk.
+  ObjectList StoreUnderfilledBlocks() {
+    const ObjectList objects = FillDisk(kKiB, CopyPurpose::kPut, /*batch_size=*/1);
+    RecoverAfterPowerLoss();
+    return objects;
+  }
+
+  void RecoverAfterPowerLoss() {
+    store_.reset();
+    disk_.LosePower(loop_);
+    RestartStore();
+    loop_.RunTask(store_->TakeRecoveredCopies());
+  }
+
+  uint64_t GetUsedBytes() const { return store_->GetUsage().disk_used_bytes; }
 };
 
-TEST_F(DurableCapacityTest, ObjectsOfManySectorsAreRepairedOneAtATime) {
-  EXPECT_TRUE(CanRepairFullSpace(64 * kKiB));
+// After a failure, each survivor needs a replica of every version.
+TEST_F(DurableCapacityTest, ObjectsThatWerePutInBatchesAreRepairedOneAtATime) {
+  for (const uint64_t size : {uint64_t{300}, 6 * kKiB, 16 * kKiB, 33 * kKiB, 64 * kKiB}) {
+    const ObjectList puts = FillDisk(size, CopyPurpose::kPut, /*batch_size=*/16);
+    RemoveObjects(puts);
+    ObjectList repairs;
+    RepairUntilRefused(size, repairs);
+    EXPECT_GE(repairs.size(), puts.size() * 3 / 2) << "size " << size;
+    ExpectIntact(repairs);
+    RemoveObjects(repairs);
+  }
 }
 
-// A known issue: a block of its own takes a header and whole sectors.
-TEST_F(DurableCapacityTest, ObjectsOfFewSectorsAreRepairedOneAtATime) {
-  const bool is_repaired = CanRepairFullSpace(6 * kKiB);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_repaired), "is_repaired");
+// Merging needs the same reserve as the next stage.
+TEST_F(DurableCapacityTest, RepairsThatWaitForAWriteCountAgainstTheDisk) {
+  disk_.conditions.is_hung = true;
+  std::vector<Future<Status>> syncs;
+  TaskGroup tasks;
+  for (uint64_t number = 1;; ++number) {
+    const ObjectDescriptor object = MakeTestObject(number, 16 * kKiB);
+    if (!loop_.RunTask(StoreTestObject(loop_, *store_, object, CopyPurpose::kRepair)).ok()) break;
+    tasks.Spawn(ResolveFuture(store_->SyncCopy(FindCopy(object)), syncs.emplace_back(loop_)));
+  }
+  disk_.conditions.is_hung = false;
+  loop_.RunFor(std::chrono::seconds(1));
+  ASSERT_GT(syncs.size(), options_.disk_bytes * 3 / 4 / (16 * kKiB));
+  for (const Future<Status>& sync : syncs) ASSERT_TRUE(sync.GetValue().ok());
+}
+
+// PackCompactor leaves a block until over half of it is dead.
+TEST_F(DurableCapacityTest, MergingFreesTheRetiredPartOfABlock) {
+  ObjectList kept;
+  for (const ObjectDescriptor& object : FillDisk(16 * kKiB, CopyPurpose::kPut, 64)) {
+    if (object.id.counter % 2 == 0) {
+      kept.push_back(object);
+    } else {
+      store_->RemoveCopy(object.id);
+    }
+  }
+  loop_.RunFor(std::chrono::seconds(10));
+  ASSERT_GT(GetUsedBytes(), kept.size() * 16 * kKiB * 3 / 2);
+  for (int pass = 0; pass < 8; ++pass) MergeBlocks(kept);
+  EXPECT_LT(GetUsedBytes(), kept.size() * 16 * kKiB * 5 / 4);
+  ExpectIntact(kept);
+}
+
+TEST_F(DurableCapacityTest, FullBlocksAreNotWrittenAgain) {
+  const ObjectList objects = StoreUnderfilledBlocks();
+  for (int pass = 0; pass < 8; ++pass) MergeBlocks(objects);
+  EXPECT_LT(GetUsedBytes(), 2 * objects.size() * kKiB);
+  disk_.write_count = 0;
+  MergeBlocks(objects);
+  EXPECT_EQ(disk_.write_count, 0);
+}
+
+TEST_F(DurableCapacityTest, MergedCopiesSurviveAPowerLossAtAnyStage) {
+  const ObjectList objects = StoreUnderfilledBlocks();
+  const SimulatedDisk::FileMap files = disk_.files;
+  for (Duration delay{}; delay < std::chrono::milliseconds(20);
+       delay += std::chrono::microseconds(500)) {
+    disk_.write_count = 0;
+    TaskGroup merging;
+    merging.Spawn(MakeMergeTask(objects));
+    ASSERT_TRUE(loop_.RunUntil([&] { return disk_.write_count > 0; }, std::chrono::seconds(10)));
+    loop_.RunFor(delay);
+    merging.CancelAll();
+    RecoverAfterPowerLoss();
+    ASSERT_NO_FATAL_FAILURE(ExpectIntact(objects));
+    store_.reset();
+    disk_ = SimulatedDisk();
+    disk_.files = files;
+    RecoverAfterPowerLoss();
+  }
+}
+
+TEST_F(DurableCapacityTest, FailedSyncLeavesTheCopiesInTheirOldBlocks) {
+  const ObjectList objects = StoreUnderfilledBlocks();
+  disk_.conditions.fails_syncs = true;
+  disk_.write_count = 0;
+  MergeBlocks(objects);
+  EXPECT_GT(disk_.write_count, 0);
+  for (const ObjectDescriptor& object : objects) ASSERT_TRUE(store_->IsOnDisk(*FindCopy(object)));
+  loop_.RunFor(std::chrono::seconds(1));
+  disk_.conditions.fails_syncs = false;
+  RecoverAfterPowerLoss();
+  ExpectIntact(objects);
+}
+
+TEST_F(DurableCapacityTest, DamagedBytesInRamDoNotReplaceAnIntactBlock) {
+  const ObjectList objects = FillDisk(kKiB, CopyPurpose::kPut, /*batch_size=*/1);
+  FindCopy(objects[10])->PinMemory()->GetChunk(0)[0] ^= std::byte{1};
+  const uint64_t used_bytes = GetUsedBytes();
+  MergeBlocks(objects);
+  EXPECT_LT(GetUsedBytes(), used_bytes);
+  RecoverAfterPowerLoss();
+  ExpectIntact(objects);
 }
 
 }  // namespace
