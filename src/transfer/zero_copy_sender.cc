@@ -12,8 +12,7 @@ class ZeroCopySender final : public PageSender {
  public:
   // The reader's confirmation replaces the completion notifications, which only have to be removed.
   void EndRead(const FileDescriptor& socket) override {
-    msghdr message{};
-    while (recvmsg(socket.get(), &message, MSG_ERRQUEUE) >= 0) {
+    while (recv(socket.get(), nullptr, 0, MSG_ERRQUEUE) >= 0) {
     }
   }
 
