@@ -2,7 +2,6 @@
 
 import signal
 import time
-from concurrent.futures import ProcessPoolExecutor
 
 from local_space import (
     LocalSpace,
@@ -11,7 +10,7 @@ from local_space import (
     create_local_space,
     list_dead_nodes,
 )
-from resume_small_objects import put_objects
+from resume_small_objects import put_from_all_nodes
 
 
 def sum_cpu_seconds(status: Status, omitted_node: str) -> float:
@@ -49,14 +48,7 @@ def main() -> None:
     arguments = parser.parse_args()
     with create_local_space(arguments, f"--ram={arguments.ram}", "--disk=4GB") as space:
         space.start()
-        object_count = arguments.count // arguments.nodes
-        with ProcessPoolExecutor(arguments.nodes) as executor:
-            futures = [
-                executor.submit(put_objects, space.path, index, object_count, arguments.size)
-                for index in range(arguments.nodes)
-            ]
-        for future in futures:
-            future.result()
+        put_from_all_nodes(space.path, arguments.nodes, arguments.count, arguments.size)
         measure_repair(space, f"n{arguments.nodes - 1}")
         measure_drain(space, f"n{arguments.nodes - 2}")
 

@@ -22,6 +22,16 @@ def put_objects(space_path: Path, node_index: int, object_count: int, size: int)
                 future.result()
 
 
+def put_from_all_nodes(space_path: Path, node_count: int, object_count: int, size: int) -> None:
+    with ProcessPoolExecutor(node_count) as executor:
+        futures = [
+            executor.submit(put_objects, space_path, index, object_count // node_count, size)
+            for index in range(node_count)
+        ]
+    for future in futures:
+        future.result()
+
+
 def is_protected(status: Status) -> bool:
     streams = status["streams"].values()
     return (
@@ -41,14 +51,7 @@ def main() -> None:
     arguments = parser.parse_args()
     with create_local_space(arguments, f"--ram={arguments.ram}", "--disk=4GB") as space:
         space.start()
-        object_count = arguments.count // arguments.nodes
-        with ProcessPoolExecutor(arguments.nodes) as executor:
-            futures = [
-                executor.submit(put_objects, space.path, index, object_count, arguments.size)
-                for index in range(arguments.nodes)
-            ]
-        for future in futures:
-            future.result()
+        put_from_all_nodes(space.path, arguments.nodes, arguments.count, arguments.size)
         for _ in range(arguments.resumes):
             down_seconds = space.time_command("down")
             start_time = time.monotonic()

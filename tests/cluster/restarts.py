@@ -33,6 +33,11 @@ def resume_space(cluster):
     cluster.wait_until_ready()
 
 
+def crash_and_resume_space(cluster):
+    kill_nodes(cluster)
+    resume_space(cluster)
+
+
 def resume_until_protected(cluster):
     resume_space(cluster)
     wait_until_protected(cluster)

@@ -7,16 +7,9 @@ import pytest
 
 import rostrum
 from harness import EXECUTABLE, run_cli, run_program, spawn_process
+from restarts import crash_and_resume_space
 from versions import check_versions, put_versions
 from virtual_hosts import can_create_hosts
-
-
-def end_job_and_resume(cluster):
-    for node in cluster.nodes:
-        node.kill()
-    for node in cluster.nodes:
-        node.start(wait=False)
-    cluster.wait_until_ready()
 
 
 def is_stopping(client):
@@ -49,7 +42,7 @@ def test_down_flushes_nodes_that_it_finds_in_no_process_record(start_cluster, re
     assert "Stopped." in run_program(*prefix, EXECUTABLE, "down", "--space", cluster.space).stdout
     if records == "unreadable":
         (cluster.space / "processes").unlink()
-    end_job_and_resume(cluster)
+    crash_and_resume_space(cluster)
     check_versions(cluster.connect(), versions)
 
 
@@ -82,14 +75,14 @@ def test_down_continues_through_another_node_if_its_coordinator_fails(start_clus
         slow_node.resume()
         assert "Stopped." in down.stdout.read()
     assert [node.wait_for_exit(timeout=20) for node in cluster.nodes[1:]] == [0] * 4
-    end_job_and_resume(cluster)
+    crash_and_resume_space(cluster)
     check_versions(cluster.connect(), versions)
 
 
 def test_down_fails_after_a_crash_of_every_node(start_cluster):
     cluster = start_cluster(3)
     cluster.run_cli("down")
-    end_job_and_resume(cluster)
+    crash_and_resume_space(cluster)
     put_versions(cluster.connect())
     for node in cluster.nodes:
         node.kill()

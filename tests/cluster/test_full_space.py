@@ -8,6 +8,7 @@ import pytest
 import rostrum
 from mounts import exhaust_inodes, shrink_filesystems, start_on_ext4
 from payloads import KIB, MIB, check_payload, put_payload, put_until_backpressure
+from restarts import resume_space
 from versions import wait_for_problem
 
 
@@ -133,8 +134,6 @@ def test_flush_saves_every_version_on_disks_too_small_for_every_replica(create_c
             node.process.terminate()
         assert all(node.wait_for_exit() > 0 for node in cluster.nodes)
 
-        for node in cluster.nodes:
-            node.start(wait=False)
-        cluster.wait_until_ready()
+        resume_space(cluster)
         for info in infos:
             check_payload(client, info)

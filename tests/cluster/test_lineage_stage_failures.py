@@ -7,6 +7,7 @@ import pytest
 
 import rostrum
 from lineage_stage import RECIPE, LineageStage, compute_output
+from restarts import crash_and_resume_space
 from versions import wait_for_problem
 
 FAILURE_TIMEOUT = 2
@@ -31,14 +32,6 @@ def start_stage(create_cluster):
     yield start
     for stage in stages:
         stage.kill_workers()
-
-
-def restart_all_nodes(cluster):
-    for node in cluster.nodes:
-        node.kill()
-    for node in cluster.nodes:
-        node.start(wait=False)
-    cluster.wait_until_ready()
 
 
 def consume_outputs(stage, subscription, count):
@@ -203,7 +196,7 @@ def test_flushed_versions_survive_a_crash_after_a_resume(start_space, start_stag
     stage.check_readable(infos)
 
     stage.kill_workers()
-    restart_all_nodes(cluster)
+    crash_and_resume_space(cluster)
     stage.check_readable(infos)
 
 
@@ -214,7 +207,7 @@ def test_flushed_copy_of_a_regenerated_version_survives_a_power_failure(start_sp
     cluster.nodes[5].terminate()
     stage.check_readable(infos)
     stage.kill_workers()
-    restart_all_nodes(cluster)
+    crash_and_resume_space(cluster)
     stage.check_readable(infos)
 
 

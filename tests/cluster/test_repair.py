@@ -8,6 +8,7 @@ import pytest
 import rostrum
 from backpressure import put_unless_full
 from harness import format_options, run_cli
+from restarts import crash_and_resume_space
 
 FAILURE_TIMEOUT = "2s"
 SIZES = [0, 100, 60_000, 700_000]
@@ -100,11 +101,7 @@ def test_changed_protection_applies_to_existing_versions(start_cluster):
     payloads = put_objects(client, 20)
     client.update_stream("data", tolerated_failures=1, durability="disk")
     wait_for_repair(cluster)
-    for node in cluster.nodes:
-        node.kill()
-    for node in cluster.nodes:
-        node.start(wait=False)
-    cluster.wait_until_ready()
+    crash_and_resume_space(cluster)
     # Reads must work at once, but `stat` lists a replica only after its holder has offered it.
     check_objects(cluster.connect(), payloads, domain_count=0)
     wait_for_repair(cluster)

@@ -10,7 +10,7 @@ import time
 import pytest
 
 import rostrum
-from restarts import stop_space
+from restarts import resume_space, stop_space
 from versions import check_versions, list_voters, put_versions, wait_for_protection
 
 
@@ -23,12 +23,6 @@ def terminate_nodes(cluster):
     for node in cluster.nodes:
         node.process.terminate()
     assert all(node.wait_for_exit() == 0 for node in cluster.nodes)
-
-
-def start_space(cluster):
-    for node in cluster.nodes:
-        node.start(wait=False)
-    cluster.wait_until_ready()
 
 
 @pytest.mark.parametrize("disk", ["kept", "empty", "rolled back"])
@@ -92,7 +86,7 @@ def test_down_leaves_the_space_running_if_a_node_cannot_flush(start_cluster):
     resource.prlimit(cluster.nodes[0].pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
     versions += put_versions(client)
     stop_space(cluster)
-    start_space(cluster)
+    resume_space(cluster)
     check_versions(client, versions)
 
 
@@ -114,7 +108,7 @@ def test_a_clean_stop_keeps_every_put_that_was_acknowledged(start_cluster, stop_
         for producer in producers:
             producer.result()
 
-    start_space(cluster)
+    resume_space(cluster)
     check_versions(cluster.connect(), versions)
 
 
@@ -146,7 +140,7 @@ def test_a_plain_majority_resumes_after_down(start_cluster):
     stop_space(cluster)
     shutil.rmtree(cluster.nodes.pop(0).data_directory)
 
-    start_space(cluster)
+    resume_space(cluster)
     check_versions(cluster.connect(), versions + put_versions(cluster.connect()))
 
 
@@ -158,7 +152,7 @@ def test_down_does_not_wait_for_a_frozen_node_to_return(start_cluster):
     assert all(node.wait_for_exit() == 0 for node in cluster.nodes[1:])
     cluster.nodes[0].kill()
 
-    start_space(cluster)
+    resume_space(cluster)
     check_versions(cluster.connect(), versions)
 
 
@@ -171,7 +165,7 @@ def test_a_crash_of_every_node_keeps_disk_versions_and_reuses_no_version_number(
     for node in cluster.nodes:
         node.kill()
 
-    start_space(cluster)
+    resume_space(cluster)
     check_versions(client, durable_versions)
     for info, payload in memory_versions:
         with contextlib.suppress(rostrum.LostError):
@@ -245,7 +239,7 @@ def test_the_complete_step_after_a_crash_of_every_node_is_readable(start_cluster
     client.put("data/0", b"in memory", step=2)
     for node in cluster.nodes:
         node.kill()
-    start_space(cluster)
+    resume_space(cluster)
     assert client.find_complete_step("data/*", 1) == 1
     assert client.get("data/0", step=1).data == b"on disk"
 
@@ -256,7 +250,7 @@ def test_a_holder_that_dies_after_a_resume_is_not_awaited_as_a_late_one(start_cl
     reader.create_stream("data", tolerated_failures=0)
     info = holder.connect().put("data/0", os.urandom(200_000))
     stop_space(cluster)
-    start_space(cluster)
+    resume_space(cluster)
     wait_for_protection(cluster)
     holder.kill()
     with pytest.raises(rostrum.LostError):

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from payloads import MIB, check_payload, put_payload
+from restarts import resume_space
 
 
 def put_objects(cluster):
@@ -15,9 +16,7 @@ def put_objects(cluster):
 
 def resume_and_check(cluster, infos):
     assert [node.wait_for_exit() for node in cluster.nodes] == [0] * len(cluster.nodes)
-    for node in cluster.nodes:
-        node.start(wait=False)
-    cluster.wait_until_ready()
+    resume_space(cluster)
     client = cluster.connect("n1")
     for info in infos:
         check_payload(client, info)

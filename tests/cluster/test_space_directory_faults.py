@@ -9,6 +9,7 @@ import time
 from harness import remove_directory
 from mounts import exhaust_inodes, freeze_filesystem, mount_ext4
 from payloads import MIB
+from restarts import resume_space
 from versions import check_versions, put_versions, wait_for_protection
 
 
@@ -70,9 +71,7 @@ def test_nodes_flush_and_exit_once_the_space_directory_is_deleted(start_cluster)
     assert not cluster.space.exists()
 
     backup.rename(cluster.space)
-    for node in cluster.nodes:
-        node.start(wait=False)
-    cluster.wait_until_ready()
+    resume_space(cluster)
     check_versions(cluster.connect(), versions)
 
 

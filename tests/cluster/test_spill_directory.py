@@ -9,7 +9,7 @@ import rostrum
 from harness import wait_until
 from local_space import LocalSpace
 from mounts import freeze_filesystem, mount_ext4
-from restarts import kill_nodes, resume_space, start_nodes, stop_space
+from restarts import crash_and_resume_space, kill_nodes, resume_space, start_nodes, stop_space
 from versions import check_versions, put_versions, wait_until_protected
 from virtual_hosts import can_create_hosts
 
@@ -62,8 +62,7 @@ def test_space_resumes_from_saved_logs_and_from_ram(spill_directory, start_diskl
     # Three voters resume after a crash only if all of them have current logs.
     cluster.nodes[0].terminate()
     clear_ram(cluster.nodes[:1])
-    kill_nodes(cluster)
-    resume_space(cluster)
+    crash_and_resume_space(cluster)
     assert cluster.connect().put("data/0", b"third").version == 3
 
     cluster.run_cli("down", "--discard")

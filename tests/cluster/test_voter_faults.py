@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from disk_faults import flip_bit
+from restarts import crash_and_resume_space, resume_space
 from versions import check_versions, list_voters, put_versions, wait_for_protection
 
 
@@ -98,9 +99,7 @@ def test_down_stops_a_node_whose_log_write_hangs(create_cluster, fault_library):
     assert all(node.wait_for_exit() == 0 for node in cluster.nodes)
 
     fault_files[cluster.nodes[0]].unlink()
-    for node in cluster.nodes:
-        node.start(wait=False)
-    cluster.wait_until_ready()
+    resume_space(cluster)
     check_versions(client, versions)
 
 
@@ -152,9 +151,5 @@ def test_scrub_repairs_logs_and_snapshots_before_a_crash_of_every_node(start_clu
         lambda: all(p.exists() and p.read_bytes() not in damaged_contents for p in snapshots)
     )
 
-    for node in cluster.nodes:
-        node.kill()
-    for node in cluster.nodes:
-        node.start(wait=False)
-    cluster.wait_until_ready()
+    crash_and_resume_space(cluster)
     check_versions(client, versions)

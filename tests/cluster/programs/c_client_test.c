@@ -5,16 +5,7 @@
 #include <stdlib.h>
 #include <string.h>
 
-#define EXPECT(condition) check_condition(condition, #condition, __LINE__)
-#define EXPECT_OK(call) EXPECT((call) == ROSTRUM_OK)
-
-static const double kTimeout = 60;
-
-static void check_condition(int condition, const char* text, int line) {
-  if (condition) return;
-  fprintf(stderr, "line %d: %s: %s\n", line, text, rostrum_get_error_message());
-  exit(1);
-}
+#include "expect.h"
 
 static void test_errors(rostrum_client* client) {
   rostrum_object* object = NULL;

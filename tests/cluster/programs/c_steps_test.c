@@ -4,16 +4,7 @@
 #include <stdlib.h>
 #include <string.h>
 
-#define EXPECT(condition) check_condition(condition, #condition, __LINE__)
-#define EXPECT_OK(call) EXPECT((call) == ROSTRUM_OK)
-
-static const double kTimeout = 60;
-
-static void check_condition(int condition, const char* text, int line) {
-  if (condition) return;
-  fprintf(stderr, "line %d: %s: %s\n", line, text, rostrum_get_error_message());
-  exit(1);
-}
+#include "expect.h"
 
 /* Puts one row of a 3 x 2 array, between two ghost cells. Row 2 is missing. */
 static void put_row(rostrum_client* client, const char* name, uint64_t row) {

@@ -8,6 +8,7 @@ import pytest
 import rostrum
 from harness import PRESET
 from payloads import MIB, check_payload, put_payload
+from restarts import resume_space
 
 CLIENT_COUNT = 9
 
@@ -33,9 +34,7 @@ def test_nodes_keep_running_under_an_address_space_limit(create_cluster):
         node.process.terminate()
     assert [node.wait_for_exit() for node in cluster.nodes] == [0, 0, 0]
 
-    for node in cluster.nodes:
-        node.start(wait=False)
-    cluster.wait_until_ready()
+    resume_space(cluster)
     client = cluster.connect()
     for info in infos:
         check_payload(client, info)

@@ -8,6 +8,7 @@ import pytest
 import rostrum
 from harness import PRESET
 from payloads import MIB, check_payload, put_payload
+from restarts import resume_space
 
 
 @pytest.mark.skipif(PRESET != "release", reason="a sanitizer replaces the allocator")
@@ -30,9 +31,7 @@ def test_nodes_flush_after_a_failed_allocation(start_cluster, limit, field):
         node.process.terminate()
     assert min(node.wait_for_exit() for node in cluster.nodes) >= 0
 
-    for node in cluster.nodes:
-        node.start(wait=False)
-    cluster.wait_until_ready()
+    resume_space(cluster)
     client = cluster.connect()
     for info in infos:
         check_payload(client, info)

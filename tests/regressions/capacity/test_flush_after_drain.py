@@ -2,6 +2,7 @@
 
 from mounts import start_on_ext4
 from payloads import MIB, check_payload, put_payload
+from restarts import resume_space
 
 
 def test_flush_saves_every_version_after_a_drain(create_cluster):
@@ -25,9 +26,7 @@ def test_flush_saves_every_version_after_a_drain(create_cluster):
         for node in cluster.nodes:
             node.wait_for_exit()
 
-        for node in cluster.nodes:
-            node.start(wait=False)
-        cluster.wait_until_ready()
+        resume_space(cluster)
         client = cluster.connect()
         for info in infos:
             check_payload(client, info)

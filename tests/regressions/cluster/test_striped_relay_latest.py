@@ -7,6 +7,7 @@ import threading
 import pytest
 
 from payloads import MIB
+from restarts import resume_space
 
 pytestmark = pytest.mark.tmpfs
 
@@ -19,9 +20,7 @@ def test_get_of_latest_returns_a_version(create_cluster):
     settings_path = cluster.space / "settings.toml"
     settings = re.sub(r"(?m)^striped_relay.*$", "", settings_path.read_text())
     settings_path.write_text(f"{settings}\nstriped_relay = true\n")
-    for node in cluster.nodes:
-        node.start(wait=False)
-    cluster.wait_until_ready()
+    resume_space(cluster)
     producer = cluster.connect("n0")
     # With one replica the reader's node is never a holder, as in a large space.
     producer.create_stream("model", keep_last=1, tolerated_failures=0)

@@ -1,6 +1,7 @@
 """`down` stops a node that every node reaches except the one that serves the command."""
 
 from network_faults import block_both_directions
+from restarts import resume_space
 from versions import check_versions, put_versions
 
 
@@ -21,7 +22,5 @@ def test_down_across_a_cut_link(create_cluster, shape_network):
     assert "received signal" not in remote_node.read_log()  # No signal reaches another host.
 
     network.heal_partitions()
-    for node in cluster.nodes:
-        node.start(wait=False)
-    cluster.wait_until_ready()
+    resume_space(cluster)
     check_versions(cluster.connect(), versions)

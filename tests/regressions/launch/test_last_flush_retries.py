@@ -4,6 +4,7 @@ import pytest
 
 from harness import wait_until
 from payloads import MIB, check_payload, put_payload
+from restarts import resume_space
 
 
 def check_sigterm_keeps_the_versions(cluster, fault_library, fault):
@@ -26,9 +27,7 @@ def check_sigterm_keeps_the_versions(cluster, fault_library, fault):
     for node in cluster.nodes:
         node.wait_for_exit()
 
-    for node in cluster.nodes:
-        node.start(wait=False)
-    cluster.wait_until_ready()
+    resume_space(cluster)
     client = cluster.connect("n1")
     for info in infos:
         check_payload(client, info)

@@ -7,6 +7,7 @@ import pytest
 
 import rostrum
 from harness import wait_until
+from restarts import resume_space
 from run_steps import wait_for_run
 
 
@@ -37,9 +38,7 @@ def test_flushed_step_is_neither_lost_nor_rolled_back(create_cluster, fault_libr
         node.fault_file.write_text("")
     assert [node.wait_for_exit() for node in slow_nodes] == [0] * len(slow_nodes)
 
-    for node in cluster.nodes:
-        node.start(wait=False)
-    cluster.wait_until_ready()
+    resume_space(cluster)
     assert cluster.connect().begin_run("field", name_count=1, timeout=60).step == 5
 
 
@@ -110,9 +109,7 @@ def test_begin_run_between_staggered_sigterms_keeps_a_flushed_step(start_cluster
     for node in late_nodes:
         node.wait_for_exit()
 
-    for node in cluster.nodes:
-        node.start(wait=False)
-    cluster.wait_until_ready()
+    resume_space(cluster)
     assert cluster.connect().begin_run("field", name_count=1, timeout=60).step == 2
 
 
