@@ -18,14 +18,14 @@
 namespace rostrum {
 namespace {
 
-constexpr uint64_t kMaxStreamCount = 8;
+constexpr uint64_t kMaxConnectionCount = 8;
 constexpr uint64_t kSendBytes = 4 * kMiB;
 constexpr uint64_t kReceiveBytes = 256 * kKiB;
 
 // Sends one block repeatedly, without a copy, and receives into a cached buffer.
-class TcpStream {
+class TcpConnection {
  public:
-  TcpStream() {
+  TcpConnection() {
     Endpoint endpoint{.address = "127.0.0.1"};
     const FileDescriptor listener = GetValue(ListenOnTcp(endpoint));
     receiver_ = GetValue(StartTcpConnection(endpoint, ""));
@@ -92,12 +92,13 @@ void TimeLimits(uint64_t size, int repeat_count) {
     return Status();
   });
 
-  std::vector<TcpStream> streams(std::clamp<uint64_t>(size / (2 * kMiB), 1, kMaxStreamCount));
-  const uint32_t end_count = 2 * streams.size();
+  std::vector<TcpConnection> connections(
+      std::clamp<uint64_t>(size / (2 * kMiB), 1, kMaxConnectionCount));
+  const uint32_t end_count = 2 * connections.size();
   time_tasks("transfer", end_count, end_count, [&](uint32_t index) {
-    TcpStream& stream = streams[index / 2];
-    const uint64_t share = size / streams.size();
-    return index % 2 == 0 ? stream.ReceiveBytes(share) : stream.SendBytes(share);
+    TcpConnection& connection = connections[index / 2];
+    const uint64_t share = size / connections.size();
+    return index % 2 == 0 ? connection.ReceiveBytes(share) : connection.SendBytes(share);
   });
 }
 

@@ -7,8 +7,8 @@
 namespace rostrum::client {
 namespace {
 
-// Some streams wait for relays that are still fetching, or that serve many readers.
-constexpr uint32_t kStreamCount = 8;
+// Some connections wait for relays that are still fetching, or that serve many readers.
+constexpr uint32_t kConnectionCount = 8;
 // From this attempt on, the client may be unable to reach the holders, or a relay may have cached
 // wrong bytes. So the attempts alternate between relays and holders.
 constexpr uint32_t kFirstAlternatingAttempt = 3;
@@ -73,10 +73,10 @@ Result<std::vector<ChunkRange>> DownloadSegments(Session& session, const Receive
   SegmentTimer timer(2 * session.connections->GetSpaceAccess().suspicion_timeout);
   uint32_t round_number = 1;
   const auto download_segment = [&](uint32_t index, const NodeContact& relay,
-                                    const CallContext& stream_call) {
+                                    const CallContext& connection_call) {
     const TimePoint start_time = Clock::now();
     bool is_cancelled = false;
-    CallContext segment_call = stream_call.WithInterruption([&](bool is_interrupted) {
+    CallContext segment_call = connection_call.WithInterruption([&](bool is_interrupted) {
       is_cancelled |= is_interrupted;
       return is_cancelled || timer.IsOverdue(Clock::now() - start_time, round_number);
     });
@@ -98,10 +98,11 @@ Result<std::vector<ChunkRange>> DownloadSegments(Session& session, const Receive
     if (!relays.ok() || relays->message.size() != request.segment_indexes.size()) break;
     const std::vector<ChunkRange> previous_ranges = ranges;
     ROSTRUM_RETURN_IF_ERROR(session.workers->ForEachIndex(
-        relays->message.size(), kStreamCount, call, [&](uint32_t index, CallContext& stream_call) {
+        relays->message.size(), kConnectionCount, call,
+        [&](uint32_t index, CallContext& connection_call) {
           const std::optional<NodeContact>& relay = relays->message[index];
           if (!relay || Clock::now() >= call.GetTransferDeadline()) return Status();
-          return download_segment(request.segment_indexes[index], *relay, stream_call);
+          return download_segment(request.segment_indexes[index], *relay, connection_call);
         }));
     failed_round_count = ranges == previous_ranges ? failed_round_count + 1 : 0;
     std::erase_if(request.segment_indexes, [&](uint32_t index) { return ranges[index].IsEmpty(); });
