@@ -1,9 +1,11 @@
 """Compares puts and gets in a space with many live objects and in an empty one.
 
-Both spaces have default settings. Each object has its own name.
+Both spaces have default settings. Each object has its own name. Each get reads another object,
+from another node.
 """
 
 import itertools
+import math
 import os
 import random
 import statistics
@@ -17,8 +19,8 @@ from resume_small_objects import put_objects
 
 ROUND_COUNT = 10
 CALLS_PER_ROUND = 1000
-# The objects that the gets in the empty space read.
-MIN_OBJECTS_PER_NODE = 100
+# In the empty space. The reader's node has no replica of at least a quarter of them.
+MIN_OBJECT_COUNT = 4 * ROUND_COUNT * CALLS_PER_ROUND
 
 
 def fill_space(space: LocalSpace, node_count: int, objects_per_node: int, size: int) -> None:
@@ -36,11 +38,15 @@ def create_operations(
     client: rostrum.Client, node_count: int, objects_per_node: int, size: int
 ) -> dict[str, Callable[[], object]]:
     numbers = itertools.count()
+    infos = (
+        client.stat(f"sample/{index % node_count}-{index // node_count}")
+        for index in random.sample(range(node_count * objects_per_node), MIN_OBJECT_COUNT)
+    )
+    # The median of local and remote gets together would jump between the two.
+    names = iter([info.name for info in infos if all(r.node != "n0" for r in info.replicas)])
     return {
         "put": lambda: client.put(f"probe/{next(numbers)}", os.urandom(size)),
-        "get": lambda: client.get(
-            f"sample/{random.randrange(node_count)}-{random.randrange(objects_per_node)}"
-        ),
+        "get": lambda: client.get(next(names)),
     }
 
 
@@ -67,14 +73,15 @@ def compare_operations(label: str, empty: Callable[[], object], full: Callable[[
 
 def main() -> None:
     parser = create_argument_parser(__doc__)
-    parser.set_defaults(nodes=16, racks=8)
+    parser.set_defaults(nodes=4, racks=4)
     parser.add_argument("--count", type=int, default=10_000_000)
-    parser.add_argument("--size", type=int, default=200)
+    parser.add_argument("--size", type=int, default=100)
     arguments = parser.parse_args()
     nodes, size = arguments.nodes, arguments.size
     objects_per_node = arguments.count // nodes
-    with create_local_space(arguments) as empty, create_local_space(arguments) as full:
-        fill_space(empty, nodes, MIN_OBJECTS_PER_NODE, size)
+    min_objects_per_node = math.ceil(MIN_OBJECT_COUNT / nodes)
+    with create_local_space(arguments) as full, create_local_space(arguments) as empty:
+        fill_space(empty, nodes, min_objects_per_node, size)
         start_time = time.monotonic()
         try:
             fill_space(full, nodes, objects_per_node, size)
@@ -84,7 +91,7 @@ def main() -> None:
             seconds = time.monotonic() - start_time
             print(f"{live_count} objects in {seconds:.0f} s; problems: {status['problems']}")
         with rostrum.connect(empty.path, "n0") as first, rostrum.connect(full.path, "n0") as second:
-            in_empty = create_operations(first, nodes, MIN_OBJECTS_PER_NODE, size)
+            in_empty = create_operations(first, nodes, min_objects_per_node, size)
             in_full = create_operations(second, nodes, objects_per_node, size)
             for label, operation in in_empty.items():
                 compare_operations(label, operation, in_full[label])

@@ -37,6 +37,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [The directory's state: compact rows, copy-on-write snapshots, bounded log entries](directory-state.md)
 - [Bounding the steps of a shard's leader](bounded-leader-steps.md)
 - [Latency during snapshots and voter changes, and ten million versions](metadata-latency.md)
+- [Ten million live objects](ten-million-objects.md)
 - [Reclaiming names](name-reclamation.md)
 - [Suspected bugs of the shards that were not changed](limits-of-bounded-shard-state.md)
 - [The order and the finality of decisions on puts](put-decisions.md)
