@@ -65,7 +65,8 @@ Result<bool> PlanArrayRead(const ArrayRead& read, const client::ArrayLayout& arr
   ROSTRUM_RETURN_IF_ERROR(client::BindResultArray(read.out, result, object));
 
   uint64_t covered_bytes = 0;
-  for (const client::ArrayLayout::Source& source : array.sources) {
+  for (const size_t index : array.FindSources(*selection)) {
+    const client::ArrayLayout::Source& source = array.sources[index];
     auto copy = client::PlanBoxCopy(*selection, source.array, source.box, object.arrays.front());
     if (!copy) continue;
     covered_bytes += copy->selection.GetSize();

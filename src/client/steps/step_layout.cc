@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <set>
 
 #include "base/errors.h"
 
@@ -18,6 +17,20 @@ BoxMapping MapBlock(const ArrayDescription& array, const BlockGeometry& block) {
     box.shape[axis] -= block.ghost_before[axis] + block.ghost_after[axis];
   }
   return box;
+}
+
+IndexBox MakeIndexBox(const BoxMapping& mapping) {
+  IndexBox box(mapping.shape.size());
+  for (size_t axis = 0; axis < box.size(); ++axis)
+    box[axis] = {mapping.start[axis], mapping.start[axis] + mapping.shape[axis]};
+  return box;
+}
+
+BoxIndex IndexSources(std::span<const LayoutSource> sources) {
+  std::vector<IndexBox> boxes;
+  boxes.reserve(sources.size());
+  for (const LayoutSource& source : sources) boxes.push_back(MakeIndexBox(source.box));
+  return BoxIndex(std::move(boxes));
 }
 
 class ArrayAssembler {
@@ -44,6 +57,16 @@ class ArrayAssembler {
     return JoinArrays();
   }
 
+  Status CheckOverlaps(const BoxIndex& source_index) const {
+    for (const LayoutSource& source : sources_) {
+      for (const size_t index : source_index.FindIntersections(MakeIndexBox(source.box))) {
+        if (&sources_[index] != &source)
+          return MakeConflictError(source, sources_[index], "overlap");
+      }
+    }
+    return {};
+  }
+
  private:
   Result<std::vector<uint64_t>> MapBlocks() {
     const std::vector<uint64_t>& global_shape = sources_.front().array.block.value().global_shape;
@@ -54,7 +77,6 @@ class ArrayAssembler {
       }
       source.box = MapBlock(source.array.description, block);
     }
-    ROSTRUM_RETURN_IF_ERROR(CheckOverlaps(global_shape.size()));
     return global_shape;
   }
 
@@ -78,39 +100,6 @@ class ArrayAssembler {
       global_shape[0] += shape[0];
     }
     return global_shape;
-  }
-
-  // Sweeps along the axis with the most distinct starts, so that few pairs are compared.
-  Status CheckOverlaps(size_t axis_count) const {
-    std::vector<const LayoutSource*> sources;
-    for (const LayoutSource& source : sources_) {
-      if (std::ranges::count(source.box.shape, 0) == 0) sources.push_back(&source);
-    }
-    if (sources.size() < 2) return {};
-    if (axis_count == 0) return MakeConflictError(*sources[0], *sources[1], "overlap");
-    std::vector<std::set<uint64_t>> starts(axis_count);
-    for (const LayoutSource* source : sources) {
-      for (size_t axis = 0; axis < axis_count; ++axis) starts[axis].insert(source->box.start[axis]);
-    }
-    const size_t sweep_axis =
-        std::ranges::max_element(starts, {}, &std::set<uint64_t>::size) - starts.begin();
-    std::ranges::stable_sort(
-        sources, {}, [&](const LayoutSource* source) { return source->box.start[sweep_axis]; });
-
-    for (auto first = sources.begin(); first != sources.end(); ++first) {
-      for (auto second = first + 1;
-           second != sources.end() && Intersects(**first, **second, sweep_axis); ++second) {
-        size_t axis = 0;
-        while (axis < axis_count && Intersects(**first, **second, axis)) ++axis;
-        if (axis == axis_count) return MakeConflictError(**first, **second, "overlap");
-      }
-    }
-    return {};
-  }
-
-  static bool Intersects(const LayoutSource& first, const LayoutSource& second, size_t axis) {
-    return first.box.start[axis] < second.box.start[axis] + second.box.shape[axis] &&
-           second.box.start[axis] < first.box.start[axis] + first.box.shape[axis];
   }
 
   std::string DescribeSource(const LayoutSource& source) const {
@@ -137,6 +126,15 @@ class ArrayAssembler {
 
 }  // namespace
 
+std::vector<size_t> ArrayLayout::FindSources(const ResolvedSelection& selection) const {
+  IndexBox bounds;
+  for (const ResolvedSelection::Axis& axis : selection.axes) {
+    if (axis.count == 0) return {};
+    bounds.push_back({axis.first, axis.first + (axis.count - 1) * axis.step + 1});
+  }
+  return source_index.FindIntersections(bounds);
+}
+
 ArrayLayout IsolateBlock(const ArrayLayout::Source& block) {
   const ArrayDescription& array = block.array.description;
   BoxMapping box = BoxMapping::MakeIdentity(array.shape);
@@ -149,7 +147,8 @@ ArrayLayout IsolateBlock(const ArrayLayout::Source& block) {
                       .item_size = array.item_size,
                       .shape = box.shape,
                       .is_column_major = array.is_column_major}},
-          .sources = {{block.version_index, block.array, box}}};
+          .sources = {{block.version_index, block.array, box}},
+          .source_index = BoxIndex({MakeIndexBox(box)})};
 }
 
 StepLayout AssembleLayout(std::span<const VersionInfo> versions,
@@ -164,9 +163,11 @@ StepLayout AssembleLayout(std::span<const VersionInfo> versions,
     }
   }
   for (auto& [name, array] : layout.arrays) {
-    auto shape = ArrayAssembler(versions, array.sources).MapSources(layout.unknown_blocks);
-    array.status = shape.status();
-    if (!shape.ok()) continue;
+    ArrayAssembler assembler(versions, array.sources);
+    auto shape = assembler.MapSources(layout.unknown_blocks);
+    if (shape.ok()) array.source_index = IndexSources(array.sources);
+    array.status = shape.ok() ? assembler.CheckOverlaps(array.source_index) : shape.status();
+    if (!array.status.ok()) continue;
     const ArrayDescription& first = array.sources.front().array.description;
     array.global.layout = {.name = name,
                            .dtype = first.dtype,

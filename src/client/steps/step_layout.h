@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/get/array_selection.h"
+#include "client/steps/box_index.h"
 #include "rostrum/step.h"
 
 namespace rostrum::client {
@@ -18,9 +19,13 @@ struct ArrayLayout {
     BoxMapping box;
   };
 
+  // Returns the indexes of the sources that intersect the bounding box of `selection`.
+  std::vector<size_t> FindSources(const ResolvedSelection& selection) const;
+
   Status status;  // If it is an error, the blocks form no array.
   GlobalArray global;
   std::vector<Source> sources;  // One for each of `global.blocks`.
+  BoxIndex source_index;
 };
 
 struct StepLayout {
