@@ -124,6 +124,19 @@ void ListStepVersions(const ShardState& state, std::span<const VersionId> ids, u
   }
 }
 
+// Ends the page after `max_step_count` complete steps, also in a shard that has none of their
+// versions. A subscription would otherwise receive its whole backlog with each poll.
+void LimitCompleteSteps(const StreamRuns& runs, const ReadStepsRequest& request,
+                        ReadStepsReply& reply) {
+  const std::span<const int64_t> steps(
+      std::ranges::lower_bound(runs.complete_steps, request.min_step), runs.complete_steps.end());
+  const size_t max_count = std::max<size_t>(request.max_step_count, 1);
+  if (steps.size() <= max_count || steps[max_count] > reply.last_step.value_or(request.max_step))
+    return;
+  reply.last_step = steps[max_count - 1];
+  reply.steps.erase(reply.steps.upper_bound(steps[max_count - 1]), reply.steps.end());
+}
+
 // Adds the steps whose versions have all retired, so that a subscription can count them.
 void AddRetiredSteps(const StreamRuns& runs, const ReadStepsRequest& request,
                      ReadStepsReply& reply) {
@@ -180,7 +193,9 @@ ReadStepsReply ReadSteps(const ShardState& state, const ReadStepsRequest& reques
     step = next_step;
   }
 
-  if (!request.is_descending) AddRetiredSteps(runs, request, reply);
+  if (request.is_descending) return reply;
+  LimitCompleteSteps(runs, request, reply);
+  AddRetiredSteps(runs, request, reply);
   return reply;
 }
 

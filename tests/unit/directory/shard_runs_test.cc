@@ -1,12 +1,14 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "directory/steps/step_reader.h"
 #include "support/shard_state_driver.h"
 
 namespace rostrum {
 namespace {
 
 using testing::ElementsAre;
+using testing::Key;
 using testing::Pair;
 
 class ShardRunsTest : public testing::Test, protected ShardStateDriver {
@@ -96,6 +98,24 @@ TEST_F(ShardRunsTest, StepsThatNeverCompleteTakeABoundedShareOfTheBudget) {
       {.revision = 2, .run = first_run_, .newest_complete_step = 1025, .completed_steps = {1025}});
   EXPECT_LT(state.GetMemoryBytes(), initial_bytes + 4 * kKiB);
   EXPECT_EQ(PutInRun("s/a", 1026, 1), ErrorCode::kOk);
+}
+
+TEST_F(ShardRunsTest, PageOfStepsIsBoundedInAShardWithFewOfTheirVersions) {
+  ApplyRecord({.revision = 1, .run = first_run_});
+  PutInRun("s/a", 50, 1);
+  ApplyRecord({.revision = 2,
+               .run = first_run_,
+               .newest_complete_step = 50,
+               .completed_steps = {10, 20, 30, 40, 50}});
+  const ReadStepsReply first_page = ReadSteps(state, {.stream = "s", .max_step_count = 3});
+  EXPECT_THAT(first_page.steps, ElementsAre(Key(10), Key(20), Key(30)));
+  EXPECT_EQ(first_page.last_step, 30);
+
+  const ReadStepsReply last_page =
+      ReadSteps(state, {.stream = "s", .min_step = 31, .max_step_count = 2});
+  EXPECT_THAT(last_page.steps, ElementsAre(Key(40), Key(50)));
+  EXPECT_EQ(last_page.steps.at(50).version_count, 1);
+  EXPECT_EQ(last_page.last_step, std::nullopt);
 }
 
 TEST_F(ShardRunsTest, OneRetainedIncompleteStepDoesNotKeepTheRetiredOnes) {
