@@ -91,3 +91,27 @@ No language has a gap of its own. In Python, `get_many` of 37 B, 23 kB, 70 kB, 1
   It is now parsed once and copied, in 0.4 to 0.8 µs.
 - **A wrong guess:** `put_async` took 130 µs at 23 kB and 450 µs at 70 kB, which looked like the cost of the reservation above 64 KiB. Alternating 60 and 70 kB gave 410 to 460 against 420 to 590.
 - Every second element along three axes takes 24 to 29 ms for an eighth of the bytes. The holders still verify every chunk.
+
+## Counts and sizes that nobody had tuned to
+
+Four nodes at load averages from 90 to 180, from Python, one run each. Each call was timed with the CPU time of the client and of all nodes, at 0 B, 100 B, 17 KiB, 65 KiB, 300 KiB, 3 MB and 40 MB, through shared memory and over TCP;
+with 5,000 and 100,000 versions of one name and of as many names; with 3,000 declared and 30,000 undeclared streams; and with steps of 8 to 13,824 blocks.
+
+| Gap | Cause | Before | After |
+| --- | --- | ---: | ---: |
+| `put_async` of 65 KiB, 300 KiB and 1 MB to one name, ms each | Each commit waited for the reply to the previous one | 3.0, 2.0, 2.7 | 0.6, 0.8, 0.9 |
+| The same over TCP, to many names | An upload had no copy to resend, so the call waited for its commit. It now copies up to 1 MiB. | 3.6, 3.8, 5.3 | 0.9, 1.0, 2.9 |
+| `step.read_many` of single elements in 2,744 and 13,824 blocks, µs each | Each read tested every block. A bounding volume hierarchy now finds them, and also the overlaps. | 262, 1,471 | 32, 19 |
+| `subscribe_steps` with a backlog of 2,000 steps of one name, the nodes' ms of CPU time per step | A shard without versions of a page returned up to 1,024 complete steps for each poll | 3.3 | 1.7 |
+
+**The first pipelining of large commits failed a test.** It treated them like inline ones, whose client repeats a put that the shard refuses as out of order. In a full shard, the next `put_async` then blocked behind that retry, before
+the rollback that would have freed the shard. Now the node keeps the copies, waits for the earlier puts as it always did, and repeats only the commit. Puts with a quota or a lineage stay serial.
+
+What grew with the count, or stays slow, and was left:
+
+- `create_stream` takes the nodes 11 ms of CPU time with 200 declared streams, and 28 ms with 3,000.
+- An asynchronous put of 65 KiB takes the nodes 1.3 ms of CPU time, against 0.25 to 0.5 ms at 17 KiB, which is inline.
+- A subscriber over TCP downloads one object at a time: 0.7 ms at 65 KiB, where `get_many` takes 0.15.
+- The first event of a subscription takes 0.4 s behind 100,000 retired names, and a listing of them 0.1 to 0.2 s.
+
+Everything else cost the same per version at both counts, within a factor of about two.

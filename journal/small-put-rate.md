@@ -60,8 +60,8 @@ So tuning does not reach 200,000; it needs less work per put, or more threads:
 
 A node sent a client's next commit to a name only after the reply to the previous one. Since the shard
 [checks each put's predecessor](put-decisions.md), an inline put waits only until the previous commit has been sent. If that
-one fails or is overtaken, the client repeats the later puts one by one. Larger puts stay serial, because repeating them
-costs a copy.
+one fails or is overtaken, the client repeats the later puts one by one. Larger puts stayed serial, because repeating them
+costs a copy, until the node learned to [repeat only their commit](every-operation.md#counts-and-sizes-that-nobody-had-tuned-to).
 
 Alternating runs of 1.5 s on all 32 cores, with a load average above 100:
 

@@ -33,9 +33,10 @@ Result<PutFuture> AsyncPutQueue::Submit(std::unique_ptr<PutOperation> operation,
     return status;
   }));
   ROSTRUM_RETURN_IF_ERROR(operation->SendAttempt(call));
+  operation->CopyUploadedSource();
   auto future = std::make_shared<PutFuture::Impl>();
   if (!operation->OwnsSource() || operation->HasOutcome() || put_table_.IsExiting()) {
-    // An uploaded object has no local copy to resend. Its replication overlapped the upload, so
+    // A large upload has no local copy to resend. Its replication overlapped the upload, so
     // waiting for the commit takes less time than making a copy would.
     Result<VersionInfo> result = operation->Finish(call);
     if (result.code() == ErrorCode::kCancelled) return result.status();

@@ -19,6 +19,9 @@ constexpr Duration kMinCommitTimeout = kReplyMargin / 2;
 
 constexpr Duration kContinuationPollInterval = std::chrono::milliseconds(1);
 
+// Up to this size, a copy of an uploaded payload takes less time than the wait for its commit.
+constexpr uint64_t kMaxCopiedUploadBytes = kMiB;
+
 thread_local PutOperation* running_put = nullptr;
 
 }  // namespace
@@ -416,6 +419,16 @@ PutOperation::Outcome PutOperation::EndAttempt(const Status& wait_status, const 
   }
   ticket_->DiscardTimestamp(min_timestamp);
   return std::nullopt;
+}
+
+void PutOperation::CopyUploadedSource() {
+  if (OwnsSource() || outcome_ || header_.size > kMaxCopiedUploadBytes) return;
+  const auto data = std::make_shared<Bytes>(header_.size);
+  // It differs if the put was decided without an upload, or if the caller has changed the bytes.
+  if (source_.ReadWithChecksum(0, *data) != commit_checksum_) return;
+  source_ = ObjectMemory(*data);
+  source_.SetOwner(data);
+  source_checksum_ = commit_checksum_;
 }
 
 // The node may have ended the attempt because other puts need the memory of its first copy.

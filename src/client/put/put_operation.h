@@ -59,6 +59,8 @@ class PutOperation {
   // An error ends the put. An inline put that would wait for the retry of an earlier one only
   // copies its payload, and Advance or Finish sends it.
   Status SendAttempt(CallContext& call);
+  // After SendAttempt, makes a private copy of an uploaded payload, unless that is large.
+  void CopyUploadedSource();
   // True if further attempts do not need the memory of the payload.
   bool OwnsSource() const { return source_checksum_.has_value(); }
 

@@ -107,6 +107,7 @@ class CommitOrder {
       position_->is_commit_sent = true;
       NotifySuccessor();
     }
+    void MarkCommitUnsent() { position_->is_commit_sent = false; }
 
    private:
     std::list<Entry>& entries() const { return queue_->second.entries; }

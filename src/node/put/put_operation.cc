@@ -172,13 +172,17 @@ Status PutOperation::MakeOrderError() const {
                    header_.name);
 }
 
+// The shard keeps the order even if the preceding commit fails or is delayed. The client then
+// repeats an inline put. Of a larger one, this node repeats only the commit.
+bool PutOperation::IsPipelined() const {
+  if (!header_.predecessor_timestamp) return false;
+  return object_.IsInline() || (!was_out_of_order_ && !quota_charge_ && !header_.lineage);
+}
+
 Task<Status> PutOperation::AwaitPredecessors(TimePoint deadline) {
   CommitOrder::Ticket& ticket = ticket_.value();
   ticket.MarkReserved();
-  // The shard keeps the order even if the preceding commit fails or is delayed. The client then
-  // repeats this put, which is cheap only if it is inline.
-  const bool is_pipelined = header_.predecessor_timestamp && object_.IsInline();
-  while (!decision_ && !ticket.CanCommit(is_pipelined)) {
+  while (!decision_ && !ticket.CanCommit(IsPipelined())) {
     if (services_.loop.HasPassed(deadline)) co_return MakeOrderError();
     if (!may_wait_for_capacity_ && ticket.HasPredecessorWithFullShard()) {
       co_return MakeError(ErrorCode::kUnavailable,
@@ -322,6 +326,13 @@ Task<Result<CommitReply>> PutOperation::CommitClaims(uint64_t checksum, TimePoin
         co_await services_.leaders.Call(request.shard, request, deadline, &has_unanswered_commit_);
     if (quota_charge_) quota_charge_->SetCommitPending(has_unanswered_commit_);
     is_refused_ = IsFinalRefusal(reply.code());
+    if (reply.code() == ErrorCode::kUnavailable && !object_.IsInline() && IsPipelined() &&
+        !has_unanswered_commit_ && !services_.loop.HasPassed(deadline)) {
+      was_out_of_order_ = true;
+      ticket_.value().MarkCommitUnsent();
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitPredecessors(deadline));
+      continue;
+    }
     // A full shard gains room as versions retire and their names are reclaimed (P4).
     if (reply.code() == ErrorCode::kBackpressure && !header_.regenerated_object &&
         may_wait_for_capacity_ && services_.loop.MakeDeadline(delay) < last_retry_time) {

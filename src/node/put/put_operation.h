@@ -58,6 +58,8 @@ class PutOperation {
   void TakeReplicas();
   Task<Status> AttemptQuotaCharge(TimePoint deadline);
   Task<> QueryDecision();
+  // True if the commit may be sent before the reply to that of the preceding put.
+  bool IsPipelined() const;
   // Waits until the put may send its commit.
   Task<Status> AwaitPredecessors(TimePoint deadline);
   Status MakeOrderError() const;
@@ -73,7 +75,8 @@ class PutOperation {
   const Bytes inline_data_;
   std::optional<Epoch> call_epoch_;
   ObjectDescriptor object_;
-  bool awaits_sample_ = false;  // The producer was unverified at the reservation.
+  bool awaits_sample_ = false;     // The producer was unverified at the reservation.
+  bool was_out_of_order_ = false;  // The shard has refused a pipelined commit.
   bool relies_on_lineage_ = false;
   bool may_forward_ = true;
   bool was_refused_ = false;            // An attempt has lacked capacity.

@@ -26,6 +26,25 @@ def test_closure_follows_an_earlier_put_that_waits_for_capacity(shared_cluster, 
     assert future.result(timeout=0).version == 2
 
 
+@pytest.mark.parametrize("shared_memory", [True, False])
+def test_pipelined_puts_keep_their_order_and_bytes_around_refusals(
+    shared_cluster, stream, shared_memory
+):
+    client = shared_cluster.connect(shared_memory=shared_memory)
+    buffer = bytearray(70_000)
+    futures = []
+    for sequence in (1, 2, 2, 3, 4, 5, 3, 6):
+        buffer[:] = bytes([len(futures)]) * len(buffer)
+        futures.append(client.put_async(stream, buffer, sequence=sequence))
+    buffer[:] = bytes(len(buffer))
+    for index in (2, 6):
+        with pytest.raises(rostrum.AlreadyExistsError):
+            futures[index].result()
+    for version, index in enumerate([0, 1, 3, 4, 5, 7], 1):
+        assert futures[index].result().version == version
+        assert client.get(stream, version).data == bytes([index]) * len(buffer)
+
+
 @pytest.mark.parametrize("call", STREAM_CALLS)
 def test_stream_call_follows_earlier_asynchronous_puts(shared_cluster, stream, call):
     client = shared_cluster.connect()

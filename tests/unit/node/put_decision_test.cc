@@ -43,6 +43,27 @@ class PutDecisionTest : public testing::Test {
     return loop_.RunTask(RunAll(loop_, std::move(puts)));
   }
 
+  // Writes a chain of objects that are not inline, and returns the calls that commit them.
+  std::vector<Task<Result<session::PutReply>>> WriteLargeChain(size_t session_index) {
+    SimulatedSession& session = sessions_[session_index];
+    std::vector<Task<Result<session::PutReply>>> commits;
+    for (uint64_t timestamp = 1; timestamp <= kChainLength; ++timestamp) {
+      session::PutHeader header = MakeChainedHeader(timestamp);
+      header.size = kMaxInlineBytes + 1;
+      session::CommitPutRequest commit =
+          loop_.RunTask(session.WriteObject({header, kDecisionTimeout}));
+      commit.predecessor_timestamp = header.predecessor_timestamp;
+      commit.timeout = 10 * kDecisionTimeout;
+      commits.push_back(session.Call(commit, commit.timeout));
+    }
+    return commits;
+  }
+
+  size_t FindFollowerIndex() {
+    const ClusterView& view = space_.hosts()[0].process->node->view();
+    return view.FindLeader(view.map().GetShard("s")) == view.local_node() ? 1 : 0;
+  }
+
   SimulatedLoop loop_;
   SimulatedSpace space_{loop_, {}};
   std::deque<SimulatedSession> sessions_;  // One per host.
@@ -98,10 +119,30 @@ TEST_F(PutDecisionTest, InlinePutsOfOneNameShareTheirRoundTrips) {
   EXPECT_LT(loop_.GetTime() - start_time, kChainLength * kDelay);
 }
 
+TEST_F(PutDecisionTest, LargePutsOfOneNameShareTheirRoundTrips) {
+  constexpr Duration kDelay = std::chrono::milliseconds(1);
+  space_.network().SetConditions({.min_delay = kDelay, .max_delay = kDelay});
+  auto commits = RunAll(loop_, WriteLargeChain(0));
+  const TimePoint start_time = loop_.GetTime();
+  Version version = 0;
+  for (const auto& reply : loop_.RunTask(std::move(commits)))
+    EXPECT_EQ(reply->info.value().version, ++version);
+  EXPECT_LT(loop_.GetTime() - start_time, kChainLength * kDelay);
+}
+
+TEST_F(PutDecisionTest, NodeRepeatsTheReorderedCommitsOfLargePuts) {
+  auto commits = RunAll(loop_, WriteLargeChain(FindFollowerIndex()));
+  space_.network().SetConditions(
+      {.reordering_probability = 0.2, .max_reordering_delay = std::chrono::milliseconds(20)});
+  Version version = 0;
+  for (const auto& reply : loop_.RunTask(std::move(commits))) {
+    ASSERT_TRUE(reply.ok()) << reply.status().message();
+    EXPECT_EQ(reply->info.value().version, ++version);
+  }
+}
+
 TEST_F(PutDecisionTest, ReorderedCommitsFailAndTheirRetriesCommitInOrder) {
-  const ClusterView& view = space_.hosts()[0].process->node->view();
-  const size_t follower_index =
-      view.FindLeader(view.map().GetShard("s")) == view.local_node() ? 1 : 0;
+  const size_t follower_index = FindFollowerIndex();
   space_.network().SetConditions(
       {.reordering_probability = 0.2, .max_reordering_delay = std::chrono::milliseconds(20)});
   std::vector<Result<session::PutReply>> replies = RunChain(follower_index);
