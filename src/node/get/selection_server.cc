@@ -9,6 +9,9 @@
 namespace rostrum {
 namespace {
 
+// Verifying this much takes less time than waking a thread and being woken by it.
+constexpr uint64_t kMaxLoopGatherBytes = 256 * kKiB;
+
 Status MakeMissingCopyError() {
   return {ErrorCode::kNotFound, "the node has no complete copy of the object"};
 }
@@ -85,6 +88,9 @@ Task<std::vector<SelectedBytes>> SelectionServer::ReadSelections(std::vector<Sel
   while (pending_count > 0) {
     while (queue->chunks.empty()) co_await queue->chunk_added.Wait();
     pending_count -= queue->chunks.size();
+    uint64_t chunk_bytes = 0;
+    for (const Chunk& chunk : queue->chunks)
+      chunk_bytes += chunk.buffer.ok() ? chunk.buffer->data.size() : 0;
     auto gather_chunks = [batch, chunks = std::exchange(queue->chunks, {}),
                           is_last = pending_count == 0]() mutable {
       for (const Chunk& chunk : chunks) GatherChunk(chunk, *batch);
@@ -95,6 +101,10 @@ Task<std::vector<SelectedBytes>> SelectionServer::ReadSelections(std::vector<Sel
       }
       return true;
     };
+    if (chunk_bytes <= kMaxLoopGatherBytes) {
+      gather_chunks();
+      continue;
+    }
     auto job = threads_->Run(rpc_.loop(), std::move(gather_chunks));
     co_await job;
   }

@@ -16,7 +16,7 @@ namespace rostrum {
 Status ValidateReads(const std::vector<SelectionRead>& reads);
 
 // Reads selections of this node's copies, from RAM or disk. Its own threads verify, gather and
-// checksum the bytes (I13).
+// checksum large amounts (I13).
 class SelectionServer {
  public:
   SelectionServer(Rpc& rpc, Store& store, const ReadLeaseTable& leases, SelectionOutbox& outbox)
