@@ -45,6 +45,17 @@ the next call's keys while the caller processes this one's, as the workers of a 
 The reader's node caches what it fetches, including objects that are stored inline in their records, so a later epoch that fits in RAM
 sends no payload. It still looks every key up, because a cached copy must not outlive a retirement or a rollback.
 
+That held only for epochs of under 10 s, after which an unused cache copy expires. The benchmark's epochs took half a second, so it never showed.
+
+| Option (by reasoning; the last was built) | Verdict |
+|---|---|
+| A longer lifetime | The RAM of retired versions would stay in use for that long, because no message reaches the holder of a cache copy |
+| Renew while the stream is being read | Loses the cache in each validation or checkpoint of over 10 s |
+| Look up every cached version before each renewal | About 5 µs per version, so a million would take a whole core |
+| **Look up one version in 2,048, and the others if that one is gone** | The copies of a retired dataset expire within 10 s, as before. A few retired versions among live ones stay longer, as evictable cache. |
+
+`CacheRenewer` stops 5 minutes after the node's last batch, and when less than a quarter of the arena is free, because a large put would have to evict most of the small copies to get its ranges.
+
 ## Batches that no longer advance in step
 
 The node built the four replies of a call in one iteration of its loop, and wrote them together at its end. The following ran on an idle 32-core Zen 3, with one space for each variant and

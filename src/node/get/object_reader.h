@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "cluster/leader_client.h"
+#include "node/get/cache_renewer.h"
 #include "node/get/indirect_fetcher.h"
 #include "node/get/object_fetcher.h"
 #include "node/get/poll_aggregator.h"
@@ -31,10 +32,12 @@ class ObjectReader {
         store_(store),
         fetcher_(fetcher),
         indirect_fetcher_(rpc, view, fetcher),
-        polls_(rpc, view, leaders) {}
+        polls_(rpc, view, leaders),
+        cache_renewer_(rpc.loop(), view, leaders, store) {}
 
   ObjectFetcher& fetcher() { return fetcher_; }
   PollAggregator& polls() { return polls_; }
+  CacheRenewer& cache_renewer() { return cache_renewer_; }
   // See NodeUsage.
   DurationHistogram& handoff_times() { return handoff_times_; }
   const DurationHistogram& handoff_times() const { return handoff_times_; }
@@ -76,6 +79,7 @@ class ObjectReader {
   ObjectFetcher& fetcher_;
   IndirectFetcher indirect_fetcher_;
   PollAggregator polls_;
+  CacheRenewer cache_renewer_;
   DurationHistogram handoff_times_;
   // A read of about this size has timed out waiting for RAM, as it does while views fill the arena.
   // Reads of at least this size do not wait until one of them is admitted.

@@ -21,6 +21,7 @@ Task<Result<session::GetManyReply>> BatchHandlers::GetObjects(session::GetManyRe
   }
   const TimePoint deadline = context_.loop.MakeDeadline(
       std::max(request.timeout, context_.view.settings().GetSuspicionTimeout()));
+  context_.reader.cache_renewer().RecordBatch();
   Batch batch;
   batch.lookups = co_await LookUpVersions(context_.loop, context_.view, context_.leaders,
                                           std::move(request.keys), request.start_epoch, deadline);
@@ -102,6 +103,7 @@ Task<bool> BatchHandlers::FetchInlineObjects(std::vector<size_t> indexes, Batch&
     if (!context_.store.FindCopy(record.object.id)) {
       const auto copy = co_await context_.store.CreateInlineCopy(
           record.object, data, CopyPurpose::kRead, context_.loop.GetTime());
+      if (copy.ok()) context_.reader.cache_renewer().AddCopy(record);
       if (context_.is_local && copy.ok() && ExportFromMemory(index, *copy, batch)) continue;
     }
     batch.entries[index].object = context_.ExportObject({std::move(record), std::move(data)});
@@ -111,9 +113,12 @@ Task<bool> BatchHandlers::FetchInlineObjects(std::vector<size_t> indexes, Batch&
 }
 
 Task<bool> BatchHandlers::OpenObject(VersionRecord record, Entry& entry, TimePoint deadline) {
+  const bool had_copy = context_.store.FindCopy(record.object.id) != nullptr;
   Result<OpenedObject> object =
       co_await context_.reader.Open(std::move(record), context_.is_local, deadline);
   if (object.ok()) {
+    if (!had_copy && context_.store.FindCopy(object->record.object.id))
+      context_.reader.cache_renewer().AddCopy(object->record);
     entry.object = context_.ExportObject(std::move(*object));
   } else if (object.code() == ErrorCode::kRetired || object.code() == ErrorCode::kNotFound) {
     // The version was superseded before its transfer began, so its selector has another answer.
