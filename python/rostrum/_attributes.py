@@ -12,6 +12,8 @@ from rostrum.errors import InvalidArgumentError
 _ENCODER = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"))
 # The tolist() method of a longdouble returns a longdouble, and that of a datetime64 an int.
 _JSON_TYPE_CODES = "?bhilqBHILQefdU"
+# Such an item needs no path, whose formatting would take longer than its encoding.
+_SCALAR_TYPES = frozenset([type(None), bool, int, float, str])
 
 
 def _convert_to_json_value(value: object, path: str) -> object:
@@ -26,11 +28,17 @@ def _convert_to_json_value(value: object, path: str) -> object:
                     f"{path} has the key {key!r:.200}; it must be a dict with string keys"
                 )
         return {
-            key: _convert_to_json_value(item, f"{path}[{key!r}]") for key, item in value.items()
+            key: item
+            if type(item) in _SCALAR_TYPES
+            else _convert_to_json_value(item, f"{path}[{key!r}]")
+            for key, item in value.items()
         }
     if isinstance(value, list | tuple):
         return [
-            _convert_to_json_value(item, f"{path}[{index}]") for index, item in enumerate(value)
+            item
+            if type(item) in _SCALAR_TYPES
+            else _convert_to_json_value(item, f"{path}[{index}]")
+            for index, item in enumerate(value)
         ]
     if hasattr(value, "__array__"):
         array = convert_to_array(value, path)
