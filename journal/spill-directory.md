@@ -51,13 +51,7 @@ The first small runs blocked puts for 20 s, which looked like a hang of the file
 
 ## Consumed logs in the consensus simulator
 
-These runs used a patch of the simulator that is not committed. It marks a disk as consumed, and keeps the founder from founding its group again after a commit, as a space's `initialized` file does.
-Without that second part, the power losses had safety failures. They probably came from such a second founding, but were not traced.
+The simulator has two further kinds of fault: consumed logs in up to `f` domains, and power losses that leave consumed logs or empty disks on any nodes. After the latter it checks only safety.
 
-| Faults | Seeds | Safety failures | The group did not resume |
-| --- | --- | --- | --- |
-| The usual ones, without the patch | 51,000 | 0 | 0 |
-| Consumed logs within `f` | 51,000 | 0 | 4 |
-| A power loss beyond `f` | 15,000 | 0 | 89%, which is expected without `recover` |
-
-The four groups would need `recover`. In the two that were read, a second disk seems to have been lost before a promoted member had received its own promotion.
+Their first runs had safety failures, and 4 of 51,000 groups did not resume. The first guess was an artefact of the simulator, which bootstraps its group at every start. That explained most
+failures, but nodes [could do the same](bugs/second-bootstrap.md). The others were [two faults of the stale flag](bugs/stale-logs-while-catching-up.md).

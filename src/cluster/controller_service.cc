@@ -169,8 +169,8 @@ class ControllerServiceImpl final : public ControllerService, private raft::Stat
   }
 
   Result<NodeInspection> HandleInspectNode(InspectNodeRequest /*request*/) {
-    return NodeInspection{view_.map().epoch, view_.IsReady(), !host_.GetStorageFault().ok(),
-                          host_.SummarizeMembers()};
+    return NodeInspection{view_.map().epoch, view_.local_incarnation() != Incarnation{},
+                          !host_.GetStorageFault().ok(), host_.SummarizeMembers()};
   }
 
   Result<EmptyReply> HandleRebootstrap(RebootstrapControllerRequest request) {

@@ -41,7 +41,7 @@ class MembershipImpl final : public Membership {
         discovery_(rpc, seeds, view_,
                    {options_.contact, process_, !options_.stored_groups.empty(),
                     options_.directory_memory_bytes, options_.space_directory_id, options_.capacity,
-                    options_.has_stale_logs}),
+                    options_.has_stale_logs && options_.capacity.HasSharedFilesystem()}),
         gossip_(rpc, view_, discovery_, ComputeMinEpoch(seeds, options_.log_generation),
                 options_.publish_snapshot),
         initializer_(rpc, seeds, view_, discovery_),

@@ -46,7 +46,8 @@ raft::Placement MakeRaftPlacement(const ClusterSnapshot& snapshot, RaftGroupId g
           .is_dead = [map](NodeId node) { return map->IsDead(node); },
           .generation = map->GetPlacement(group).generation,
           .suspects = {snapshot.suspects.begin(), snapshot.suspects.end()},
-          .timeout_factor = snapshot.is_overloaded ? kOverloadTimeoutFactor : 1};
+          .timeout_factor = snapshot.is_overloaded ? kOverloadTimeoutFactor : 1,
+          .is_bootstrapped = map->is_ready};
 }
 
 }  // namespace rostrum

@@ -135,6 +135,14 @@ class DirectoryServiceImpl : public DirectoryService {
     }
   }
 
+  // A peer that missed the end of `init` can supply a map that is not ready, and a recovery can
+  // start from one. The shards may have had versions since. A map that lists this process is newer
+  // than any log that the node has lost.
+  bool MayBootstrapShards() const {
+    return !view_.map().is_ready && view_.local_incarnation() != Incarnation{} &&
+           GetRecoveryGeneration(view_.map().epoch) == RecoveryGeneration{};
+  }
+
   void UpdateShards() {
     const std::vector<RaftGroupId> stored_groups = host_.ListStoredGroups();
     for (const RaftGroupId id : stored_groups) {
@@ -149,7 +157,7 @@ class DirectoryServiceImpl : public DirectoryService {
 
       raft::Group& group = OpenShard(id).group();
       group.SetPlacement(MakeRaftPlacement(view_.snapshot(), id, view_.local_node()));
-      if (!map.is_ready && voters.front() == view_.local_node()) group.Bootstrap();
+      if (MayBootstrapShards() && voters.front() == view_.local_node()) group.Bootstrap();
       if (map.shards[index].bootstrap_state == BootstrapState::kBootstrapping &&
           voters.front() == view_.local_node()) {
         group.Rebootstrap(Encode(

@@ -27,6 +27,9 @@ constexpr size_t kMaxHeldMessageCount = 256;
 
 CoreState MakeState(const HostOptions& options, MemberId self, StoredGroup stored) {
   stored.TrimToSnapshot();
+  // The disk may have been wiped, and the first entries that it receives do not make up for that.
+  stored.hard_state.is_stale |=
+      std::max(stored.GetLastPosition(), stored.hard_state.vote_floor) == LogPosition{};
   return {options, self, stored.hard_state, EntryLog(stored.snapshot, std::move(stored.entries)),
           stored.commit_index};
 }
@@ -156,7 +159,7 @@ std::optional<LogWrite> Core::BeginWrite() {
   // This write makes the log durable through the member's promotion, and so through every entry
   // that its predecessors can have committed.
   if (hard_state().is_stale && std::ranges::count(log().GetConfiguration().voters, self()) > 0)
-    state_.hard_state.is_stale = false;
+    ClearStaleFlag();
   last_write_time_ = now_;
   state_.stored_commit_index = GetKnownCommitIndex();
   is_writing_ = true;
@@ -299,6 +302,12 @@ void Core::HandleMessage(MemberId /*sender*/, const RemovalNotice& notice) {
   }
 }
 
+void Core::HandleMessage(MemberId /*sender*/, const CatchUpNotice& /*notice*/) {
+  if (!hard_state().is_stale) return;
+  ClearStaleFlag();
+  SendAppendReply();
+}
+
 void Core::AppendEntries(AppendRequest& request) {
   EntryLog& log = state_.log;
   LogIndex index = request.previous.index;
@@ -318,7 +327,14 @@ void Core::SendAppendReply() {
   if (!leader_node_) return;
   acknowledged_index_ = std::min(matched_index_, log().durable_index());
   const bool can_lead = can_lead_ && (transfer_attempt_count_ == 0 || now_ >= next_transfer_time_);
-  state_.Send({*leader_node_}, AppendReply{acknowledged_index_, read_round_, can_lead});
+  state_.Send({*leader_node_},
+              AppendReply{acknowledged_index_, read_round_, can_lead, hard_state().is_stale});
+}
+
+// No message leaves before the flag's sync.
+void Core::ClearStaleFlag() {
+  state_.hard_state.is_stale = false;
+  is_hard_state_dirty_ = true;
 }
 
 void Core::EnterTerm(Term term) {
@@ -428,6 +444,7 @@ const Configuration& Core::GetVotingConfiguration() const {
 void Core::BecomeLeader(Entry::Payload first_payload) {
   if (rebootstrap_payload_)
     RewriteUncommittedEntries(*std::exchange(rebootstrap_payload_, std::nullopt));
+  if (hard_state().is_stale) ClearStaleFlag();  // The winner has every committed entry.
   votes_.reset();
   pre_votes_.reset();
   bootstrap_configuration_.reset();

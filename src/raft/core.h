@@ -82,9 +82,11 @@ class Core {
   void HandleMessage(MemberId sender, const AppendRejection& rejection);
   void HandleMessage(MemberId sender, const TimeoutNow& request);
   void HandleMessage(MemberId sender, const RemovalNotice& notice);
+  void HandleMessage(MemberId sender, const CatchUpNotice& notice);
 
   void AppendEntries(AppendRequest& request);
   void SendAppendReply();
+  void ClearStaleFlag();
 
   void EnterTerm(Term term);
   void BecomeFollower();

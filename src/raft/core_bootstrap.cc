@@ -52,6 +52,11 @@ void Core::SetPlacement(Placement placement) {
   const auto first_term = GetGenerationStart<Term>(placement.generation);
   state_.placement = std::move(placement);
   if (term() < first_term) EnterTerm(first_term);
+  // Another member has won. This one would create the group again if every voter lost its log.
+  if (state_.placement.is_bootstrapped && IsBootstrapping() && !rebootstrap_payload_) {
+    bootstrap_configuration_.reset();
+    BecomeFollower();
+  }
 }
 
 bool Core::IsBootstrapping() const {

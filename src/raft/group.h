@@ -102,6 +102,7 @@ struct Placement {
   std::vector<NodeId> suspects;
   // Multiplies the timeouts that end a leadership. Above 1, a placed leader does not yield either.
   uint32_t timeout_factor = 1;
+  bool is_bootstrapped = false;  // The group has had a leader, which cancels Group::Bootstrap.
 
   bool Contains(NodeId node) const { return std::ranges::find(voters, node) != voters.end(); }
 };
@@ -112,9 +113,9 @@ struct GroupStatus {
   std::optional<NodeId> leader;
   Term term{};
   LogIndex applied_index{};
-  // The committed configuration, without members whose process is known to have restarted.
+  // The committed configuration, without members that are known to have restarted or to be stale.
   std::vector<NodeId> voters;
-  uint32_t voter_count = 0;  // Includes the restarted members.
+  uint32_t voter_count = 0;  // Includes those members.
   // On the leader: the voters and learners that have stored nothing of what they lack, or have been
   // silent, for 25 election timeouts.
   std::vector<NodeId> stalled_nodes;
@@ -129,7 +130,8 @@ class Group {
   virtual ~Group() = default;
 
   // Creates the group on the nodes of the current placement, which must include this one, once all
-  // of them have confirmed that they have no log of it. It is therefore safe to repeat.
+  // of them have confirmed that they have no log of it. It is therefore safe to repeat unless all
+  // of them can have lost their logs.
   virtual void Bootstrap() = 0;
   // Bootstraps the placement's generation from this member's log, once all nodes of the placement
   // have confirmed that theirs are not more up to date. `first_command` is inserted before the

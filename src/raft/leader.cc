@@ -56,6 +56,12 @@ void Leader::HandleReply(MemberId sender, const AppendReply& reply) {
   Peer* peer = RecordReply(sender);
   if (peer == nullptr || reply.match_index > log_.GetLastIndex()) return;
   peer->can_lead = reply.can_lead;
+  peer->has_current_log |= !reply.is_stale;
+  if (peer->has_current_log) {
+    peer->catch_up_target.reset();
+  } else if (!peer->catch_up_target) {
+    peer->catch_up_target = CatchUpTarget{log_.GetLastIndex(), RequestReadRound()};
+  }
   peer->read_round = std::max(peer->read_round, reply.read_round);
   if (reply.match_index > peer->match_index || peer->mode == Mode::kProbe) {
     peer->progress_index = log_.GetLastIndex();
@@ -123,6 +129,7 @@ bool Leader::Flush(bool may_defer) {
   if (may_defer) ChooseDeferredPeers();
   bool has_deferred = false;
   for (Peer& peer : peers_) {
+    NotifyIfCaughtUp(peer);
     if (may_defer && peer.is_deferred && peer.mode == Mode::kPipeline) {
       has_deferred |= peer.needs_heartbeat || peer.sent_index < log_.GetLastIndex();
     } else {
@@ -163,7 +170,8 @@ LogIndex Leader::GetReplicatedIndex() const {
   return index;
 }
 
-bool Leader::HasRestarted(MemberId member) const {
+bool Leader::IsStale(MemberId member) const {
+  if (const Peer* peer = FindPeer(member)) return peer->catch_up_target.has_value();
   const auto is_successor = [&](MemberId other) {
     return other.node == member.node && other.nonce != 0 && other != member;
   };
@@ -206,7 +214,7 @@ bool Leader::IsResponsive(const Peer& peer) const {
 }
 
 bool Leader::IsReady(const Peer& peer) const {
-  return peer.can_lead && tick_count_ - peer.last_reply_tick <= 1 &&
+  return peer.can_lead && peer.has_current_log && tick_count_ - peer.last_reply_tick <= 1 &&
          peer.match_index >= catch_up_index_;
 }
 
@@ -251,6 +259,18 @@ void Leader::AdvanceCommitIndex() {
   log_.CommitThrough(index);
   // Other commits reach the followers with the next entries or heartbeat.
   if (!was_committed && IsConfigurationCommitted()) RequestHeartbeats();
+}
+
+// The promotion waits for the reply, because it can commit without the promoted member. That member
+// would otherwise count as an empty disk in a group that depends on it.
+void Leader::NotifyIfCaughtUp(Peer& peer) {
+  std::optional<CatchUpTarget>& target = peer.catch_up_target;
+  if (!target || peer.match_index < target->index || tick_count_ < target->next_notice_tick ||
+      GetConfirmedReadRound() < target->read_round) {
+    return;
+  }
+  target->next_notice_tick = tick_count_ + 1;
+  state_.Send(peer.id, CatchUpNotice{});
 }
 
 void Leader::AdvanceConfiguration() {

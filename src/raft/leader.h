@@ -52,10 +52,19 @@ class Leader {
 
   // Returns the last index that no responsive peer still needs.
   LogIndex GetReplicatedIndex() const;
-  bool HasRestarted(MemberId member) const;
+  // True if `member` has restarted, or has reported a stale log.
+  bool IsStale(MemberId member) const;
 
  private:
   enum class Mode : uint8_t { kProbe, kPipeline, kSnapshot };
+
+  // A stale peer has caught up once it has the entry `index`, and `read_round` is confirmed. Both
+  // follow its first reply, and so everything that its predecessors have acknowledged.
+  struct CatchUpTarget {
+    LogIndex index{};
+    uint64_t read_round = 0;
+    uint64_t next_notice_tick = 0;
+  };
 
   struct Peer {
     MemberId id;  // `nonce` is 0 until the node replies.
@@ -67,6 +76,8 @@ class Leader {
     uint64_t read_round = 0;
     uint64_t last_reply_tick = 0;
     uint64_t progress_tick = 0;  // When the peer last stored something, or had nothing to store.
+    std::optional<CatchUpTarget> catch_up_target;  // Set while the peer's log is stale.
+    bool has_current_log = false;
     bool can_lead = false;
     bool needs_heartbeat = true;
     bool is_deferred = false;
@@ -90,6 +101,7 @@ class Leader {
 
   void UpdatePeers();
   void AdvanceCommitIndex();
+  void NotifyIfCaughtUp(Peer& peer);
   void AdvanceConfiguration();
   void StartTransfer();
   void AdvanceTransfer();

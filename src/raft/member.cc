@@ -115,10 +115,10 @@ GroupStatus Member::GetStatus() const {
   // The group depends on the previous voters until their removal has committed.
   for (const MemberId& voter :
        committed.previous_voters.empty() ? committed.voters : committed.previous_voters) {
-    const bool has_restarted = core_.leader() != nullptr
-                                   ? core_.leader()->HasRestarted(voter)
-                                   : voter.node == core_.self().node && voter != core_.self();
-    if (!has_restarted) status.voters.push_back(voter.node);
+    const bool is_stale = core_.leader() != nullptr
+                              ? core_.leader()->IsStale(voter)
+                              : voter.node == core_.self().node && voter != core_.self();
+    if (!is_stale) status.voters.push_back(voter.node);
     ++status.voter_count;
   }
   if (core_.leader() != nullptr) status.stalled_nodes = core_.leader()->ListStalledNodes();

@@ -37,6 +37,7 @@ struct AppendReply {
   LogIndex match_index{};  // Entries up to this one are synced and equal to the leader's.
   uint64_t read_round = 0;
   bool can_lead = false;  // The sender's state machine is open and has caught up.
+  bool is_stale = false;  // See HardState. It never becomes true again for one member id.
 };
 
 struct AppendRejection {
@@ -52,9 +53,13 @@ struct RemovalNotice {
   LogPosition committed;
 };
 
+// The recipient has acknowledged every entry that its predecessors can have committed, so its log
+// is no longer stale.
+struct CatchUpNotice {};
+
 struct Message {
   using Body = std::variant<VoteRequest, VoteReply, AppendRequest, AppendReply, AppendRejection,
-                            TimeoutNow, RemovalNotice>;
+                            TimeoutNow, RemovalNotice, CatchUpNotice>;
 
   MemberId sender;
   MemberId recipient;

@@ -81,8 +81,8 @@ struct HardState {
   // A committed position that stands in for an erased log in elections, so that replaced members
   // cannot revive an old configuration.
   LogPosition vote_floor;
-  // The log is an old copy, which may lack entries and votes that this node has acknowledged. Until
-  // the member is a voter again, elections count it as an empty disk (I21).
+  // The log is an old copy or has started on an empty disk, so it may lack entries and votes that
+  // this node has acknowledged. Until it has caught up, elections count it as an empty disk (I21).
   bool is_stale = false;
 
   bool operator==(const HardState&) const = default;

@@ -28,5 +28,19 @@ TEST(CoreSimulationTest, KeepsInvariantsUnderAdversarialSchedules) {
   EXPECT_GT(coverage.snapshot_transfer_count, 100);
 }
 
+TEST(CoreSimulationTest, ResumesWithConsumedLogsInTheToleratedDomains) {
+  CoreCoverage coverage;
+  ForEachSeed(400,
+              [&](uint64_t seed) { CoreSimulator(seed, coverage, LogFault::kConsumedLog).Run(); });
+  EXPECT_GT(coverage.commit_count, 0);
+}
+
+TEST(CoreSimulationTest, LosesNoCommitInPowerLossesOfAnyNodes) {
+  CoreCoverage coverage;
+  ForEachSeed(400,
+              [&](uint64_t seed) { CoreSimulator(seed, coverage, LogFault::kPowerLoss).Run(); });
+  EXPECT_GT(coverage.commit_count, 0);
+}
+
 }  // namespace
 }  // namespace rostrum::raft

@@ -38,8 +38,8 @@ std::string DescribeMembers(const std::vector<MemberId>& members) {
 
 }  // namespace
 
-CoreSimulator::CoreSimulator(uint64_t seed, CoreCoverage& coverage)
-    : random_(seed), coverage_(coverage) {
+CoreSimulator::CoreSimulator(uint64_t seed, CoreCoverage& coverage, LogFault log_fault)
+    : random_(seed), coverage_(coverage), log_fault_(log_fault) {
   options_.tolerated_failures = std::array{0, 1, 1, 1, 1, 2}[DrawBelow(6)];
   options_.max_append_bytes = std::array{1, 1, 300, 10000}[DrawBelow(4)];
   options_.max_in_flight_bytes = options_.max_append_bytes + DrawBelow(2) * 1000;
@@ -60,7 +60,9 @@ void CoreSimulator::Run() {
   ASSERT_TRUE(RunUntilConverged()) << "the group did not form";
   RunRandomSteps();
   if (testing::Test::HasFailure()) return;
-  ASSERT_TRUE(RunUntilConverged()) << DescribeNodes() << "no progress after the faults stopped";
+  const bool has_converged = RunUntilConverged();
+  ASSERT_TRUE(has_converged || log_fault_ == LogFault::kPowerLoss)
+      << DescribeNodes() << "no progress after the faults stopped";
   coverage_.commit_count += ToInteger(checker_.GetCommitIndex());
   coverage_.recovery_count += checker_.recovery_count();
 }
@@ -150,13 +152,14 @@ std::string CoreSimulator::DescribeNodes() const {
     const Core& core = *node.core;
     const Configuration& configuration = core.log().GetConfiguration();
     text += fmt::format(
-        "{}: term {}, last {}, commit {}, floor {}, voters{}, previous{}{}{}{}{}\n",
+        "{}: term {}, last {}, commit {}, floor {}, voters{}, previous{}{}{}{}{}{}\n",
         DescribeMembers({core.self()}), ToInteger(core.term()),
         DescribePosition(core.log().GetLastPosition()), ToInteger(core.log().commit_index()),
         DescribePosition(core.hard_state().vote_floor), DescribeMembers(configuration.voters),
         DescribeMembers(configuration.previous_voters),
         configuration.is_recovering ? ", recovering" : "",
         placement_.Contains(node.id) ? ", placed" : "", node.is_stale ? ", stale" : "",
+        core.hard_state().is_stale ? ", counts as empty" : "",
         core.leader() != nullptr ? ", leader" : "");
   }
   return text;
@@ -266,6 +269,10 @@ void CoreSimulator::BackUpDisk() {
 }
 
 void CoreSimulator::DamageDisk() {
+  if (log_fault_ == LogFault::kPowerLoss) {
+    CutPower();
+    return;
+  }
   Node& node = DrawBelow(3) == 0 ? DrawLeader() : DrawNode();
   std::set<DomainId> stale_domains{placement_.get_domain(node.id)};
   for (const Node& other : nodes_) {
@@ -279,11 +286,20 @@ void CoreSimulator::DamageDisk() {
   }
 }
 
+void CoreSimulator::CutPower() {
+  const uint64_t affected_quarters = 1 + DrawBelow(4);
+  for (Node& node : nodes_) {
+    if (DrawBelow(4) < affected_quarters) ReplaceDisk(node);
+  }
+}
+
 void CoreSimulator::ReplaceDisk(Node& node) {
   ++coverage_.stale_disk_count;
   CrashNode(node);
   node.is_stale = true;
-  node.disk = DrawBelow(3) == 0 ? StoredGroup() : node.backup;
+  const bool is_empty = DrawBelow(3) == 0;
+  node.disk = is_empty ? StoredGroup() : node.backup;
+  if (!is_empty && log_fault_ != LogFault::kRollback) node.disk.hard_state.is_stale = true;
   if (DrawBelow(2) == 0) StartNode(node);
 }
 
@@ -327,8 +343,12 @@ void CoreSimulator::AnnouncePlacement() {
 void CoreSimulator::StartNode(Node& node) {
   node.core.emplace(options_, MemberId{node.id, random_() | 1}, node.disk, node.now);
   node.core->SetCanLead(true, node.now);
-  // A bootstrap voter cannot know whether its earlier process has created the group.
-  if (node.id == initial_placement_.voters.back()) {
+  // A bootstrap voter cannot know whether its earlier process has created the group. Beyond the
+  // tolerated failures only the cluster map prevents a second bootstrap, which SecondBootstrapTest
+  // checks.
+  const bool may_bootstrap =
+      log_fault_ != LogFault::kPowerLoss || checker_.GetCommitIndex() == LogIndex{};
+  if (node.id == initial_placement_.voters.back() && may_bootstrap) {
     node.core->SetPlacement(initial_placement_);
     node.core->Bootstrap(node.now);
   }
@@ -364,12 +384,28 @@ void CoreSimulator::TakeOutputs(Node& node) {
   if (std::optional<LogWrite> write = core.BeginWrite()) node.write = std::move(write);
   checker_.CheckCore(core);
   CheckReads(node);
-  if (std::ranges::count(checker_.stable_configuration().voters, core.self()) == 1) {
+  // A recovery election can make a member a voter before it has caught up.
+  if (std::ranges::count(checker_.stable_configuration().voters, core.self()) == 1 &&
+      !node.disk.hard_state.is_stale) {
     node.is_stale = false;
   }
   if (core.leader() == nullptr) return;
+  CheckPromotion(core);
   for (const MemberId recipient : core.leader()->TakeSnapshotRequests()) {
     transfers_.push_back({core.self(), core.term(), recipient, node.disk.snapshot});
+  }
+}
+
+void CoreSimulator::CheckPromotion(const Core& leader) {
+  const Configuration& configuration = leader.log().GetConfiguration();
+  if (configuration.previous_voters.empty() || configuration.is_recovering) return;
+  for (const MemberId& voter : configuration.voters) {
+    const Node& node = GetNode(voter);
+    if (voter == leader.self() || !node.core || node.core->self() != voter ||
+        std::ranges::count(configuration.previous_voters, voter) > 0) {
+      continue;
+    }
+    EXPECT_FALSE(node.disk.hard_state.is_stale) << "a member with a stale log was promoted";
   }
 }
 

@@ -21,12 +21,19 @@ struct CoreCoverage {
   uint64_t read_count = 0;
 };
 
+// What a node can find in place of its log, besides an empty disk.
+enum class LogFault : uint8_t {
+  kRollback,     // An earlier copy, in at most the tolerated number of domains at a time.
+  kConsumedLog,  // Likewise, but the copy has HardState::is_stale, as with `--spill-dir`.
+  kPowerLoss,    // Such copies on any number of nodes. The group need not resume.
+};
+
 // Runs the cores of one group under an adversarial scheduler. Every message, write and timeout can
 // be delayed for any number of steps, and each node has its own clock. Each seed has its own mix of
 // actions, because some interleavings need one kind of action to be rare.
 class CoreSimulator {
  public:
-  CoreSimulator(uint64_t seed, CoreCoverage& coverage);
+  CoreSimulator(uint64_t seed, CoreCoverage& coverage, LogFault log_fault = LogFault::kRollback);
 
   // Forms the group, injects faults, and then requires convergence. Failures fail the current test.
   void Run();
@@ -45,7 +52,7 @@ class CoreSimulator {
     TimePoint now;
     StoredGroup disk;
     StoredGroup backup;
-    bool is_stale = false;  // It lost synced state, and has not been promoted since.
+    bool is_stale = false;  // It lost synced state, and is not a voter that has caught up.
     std::bitset<kMaxNodeCount> blocked_senders;
     bool is_disk_stalled = false;
     std::optional<Core> core;
@@ -80,6 +87,7 @@ class CoreSimulator {
   void RestartNodes();
   void BackUpDisk();
   void DamageDisk();
+  void CutPower();
   void ReplaceDisk(Node& node);
   void StallDisk();
   void ChangePartition();
@@ -92,6 +100,7 @@ class CoreSimulator {
   // Sometimes leaves the outputs for a later step, as a driver that batches inputs does.
   void FinishStep(Node& node);
   void TakeOutputs(Node& node);
+  void CheckPromotion(const Core& leader);
   void CheckReads(Node& node);
 
   uint64_t DrawBelow(uint64_t limit) { return random_() % limit; }
@@ -102,6 +111,7 @@ class CoreSimulator {
 
   std::mt19937_64 random_;
   CoreCoverage& coverage_;
+  const LogFault log_fault_;
   HostOptions options_;
   Placement initial_placement_;
   Placement placement_;

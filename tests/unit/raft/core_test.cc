@@ -100,6 +100,62 @@ TEST_F(CoreTest, StaleLogCountsAsAnEmptyDiskUntilThePromotion) {
   EXPECT_FALSE(core.BeginWrite().value().hard_state.is_stale);
 }
 
+TEST_F(CoreTest, WipedDiskCountsAsEmptyUntilItHasCaughtUp) {
+  constexpr MemberId kRestarted{kSelf.node, 3};
+  Core core(options_, kRestarted, {}, now_);
+  const auto is_reported_empty = [&](uint64_t term) {
+    core.Receive({kSecond, kRestarted, Term{term}, VoteRequest{.last = MakePosition(2, 9)}}, now_);
+    while (core.BeginWrite()) core.FinishWrite(now_);
+    return std::get<VoteReply>(core.TakeMessages().back().body).has_empty_disk;
+  };
+  core.Receive(
+      {kSecond, kRestarted, Term{2}, AppendRequest{.entries = {{Term{1}, configuration_}}}}, now_);
+  EXPECT_TRUE(is_reported_empty(3));
+
+  core.Receive({kSecond, kRestarted, Term{3}, CatchUpNotice{}}, now_);
+  EXPECT_FALSE(is_reported_empty(4));
+}
+
+TEST_F(CoreTest, StaleMemberIsPromotedOnlyAfterItHasCaughtUpWithAConfirmedLeader) {
+  constexpr MemberId kRestarted{kThird.node, 3};
+  WinTerm3();
+  ASSERT_EQ(AcknowledgeAndGetCommitIndex(kSecond, 4), LogIndex{4});
+  const auto reply = [&](bool is_stale) {
+    Receive(kRestarted, 3,
+            AppendReply{.match_index = LogIndex{4}, .can_lead = true, .is_stale = is_stale});
+  };
+  reply(/*is_stale=*/true);
+  EXPECT_FALSE(TakeMessage<CatchUpNotice>());
+
+  Receive(kSecond, 3, AppendReply{.match_index = LogIndex{4}, .read_round = 1});
+  EXPECT_TRUE(TakeMessage<CatchUpNotice>());
+  EXPECT_TRUE(core_.leader()->IsStale(kRestarted));
+  EXPECT_EQ(core_.log().GetConfiguration().voters, configuration_.voters);
+
+  reply(/*is_stale=*/false);
+  core_.TakeMessages();
+  EXPECT_EQ(core_.log().GetConfiguration().voters.back(), kRestarted);
+}
+
+TEST_F(CoreTest, PlacementOfABootstrappedGroupCancelsBootstrap) {
+  for (const bool is_bootstrapped : {false, true}) {
+    Core core(options_, kSelf, {}, now_);
+    Placement placement{.voters = {kSelf.node, kSecond.node},
+                        .get_domain = [](NodeId node) { return DomainId{ToInteger(node)}; }};
+    core.SetCanLead(true, now_);
+    core.SetPlacement(placement);
+    core.Bootstrap(now_);
+    placement.is_bootstrapped = is_bootstrapped;
+    core.SetPlacement(placement);
+    core.Tick(core.deadline());
+    for (const bool is_pre_vote : {true, false}) {
+      while (core.BeginWrite()) core.FinishWrite(now_);
+      core.Receive({kSecond, kSelf, core.term(), VoteReply{is_pre_vote, true, true}}, now_);
+    }
+    EXPECT_EQ(core.leader() == nullptr, is_bootstrapped);
+  }
+}
+
 TEST_F(CoreTest, StaleCandidateCountsAgainstTheToleratedFailures) {
   for (const bool is_second_stale : {false, true}) {
     constexpr MemberId kRestarted{kSelf.node, 3};
