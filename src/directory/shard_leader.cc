@@ -46,7 +46,7 @@ TickCommand MakeTick(const ShardState& state) {
 ShardLeader::ShardLeader(const LeaderContext& context, SubscriptionService& subscription_service,
                          CutPins& cut_pins)
     : context_(context),
-      reader_(context.state()),
+      reader_(context.state(), context.shard()),
       subscriptions_(subscription_service.ServeShard(context.shard(), reader_, context.group())),
       drop_sender_(context_, cut_pins),
       cuts_(context_, cut_pins, drop_sender_),

@@ -227,9 +227,10 @@ ShardStatus ShardReader::Read(const ShardStatusRequest& /*request*/) const {
 
 void ShardReader::VisitNames(std::string_view pattern, std::string_view start_after,
                              const std::function<bool(std::string_view name)>& visit) const {
-  // The entries that a recovery lost may have had any name.
+  // The entries that a recovery lost may have had any name of this shard. A subscription sends
+  // all of its patterns to each of its shards.
   if (!pattern.ends_with('*') && state_.recovery().FindUnknownLatest(pattern, nullptr)) {
-    if (start_after < pattern) visit(pattern);
+    if (start_after < pattern && state_.map().GetShard(pattern) == shard_) visit(pattern);
     return;
   }
   catalog_.VisitAllNames(pattern, start_after,

@@ -12,7 +12,9 @@ namespace rostrum {
 // Answers queries from the applied state. The caller provides the read barrier (I5).
 class ShardReader : public EventSource {
  public:
-  explicit ShardReader(const ShardState& state) : state_(state), catalog_(state.catalog()) {}
+  // Only the methods of EventSource need `shard`.
+  explicit ShardReader(const ShardState& state, RaftGroupId shard = {})
+      : state_(state), catalog_(state.catalog()), shard_(shard) {}
 
   Result<VersionRecord> Read(const LookupRequest& request) const;
   std::vector<VersionRecord> Read(const ListRequest& request) const;
@@ -70,6 +72,7 @@ class ShardReader : public EventSource {
 
   const ShardState& state_;
   const Catalog& catalog_;
+  RaftGroupId shard_;
 };
 
 }  // namespace rostrum

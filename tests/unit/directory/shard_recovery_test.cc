@@ -131,6 +131,18 @@ TEST_F(ShardRecoveryTest, StreamThatARecoveredControllerLacksKeepsItsVersions) {
   EXPECT_TRUE(LookUp("s/a").ok());
 }
 
+TEST_F(ShardRecoveryTest, OnlyTheShardOfAnExactNameOffersItToSubscriptions) {
+  map.shards.resize(4);
+  Recover();
+  for (uint32_t index = 0; index < map.shards.size(); ++index) {
+    bool is_visited = false;
+    ShardReader(state, RaftGroupId{index}).VisitNames("s/a", "", [&](std::string_view /*name*/) {
+      return is_visited = true;
+    });
+    EXPECT_EQ(is_visited, map.GetShard("s/a") == RaftGroupId{index});
+  }
+}
+
 TEST_F(ShardRecoveryTest, SnapshotKeepsWhatIsUnknown) {
   Recover();
   PutVersion("s/a");
