@@ -5,6 +5,7 @@ Found by an independent tester (a model). Nodes that still answered during their
 **Fix.** The remote launcher checks the process records of running nodes too, as the local one does. `up` then fails at once, says that the previous
 process has exited, and a second `up` works. It costs one file read per running node and poll.
 
-**Open.** A flushing node that gets SIGKILL leaves its record unchanged, so `up` still waits for its timeout. Noticing that needs another launch on the host; no fix was tried.
+**SIGKILL.** A flushing node that is killed leaves its record unchanged, which only its host can notice. `up --hostfile` therefore repeats the launch every 5 s
+on the hosts whose node did not answer and still has its previous record. `up --slurm` does not, because each launch is a job step.
 
-**Test.** `test_remote_up_during_flush.py`. Its first case timed out without the fix, and the second is an expected failure.
+**Test.** `test_remote_up_during_flush.py`. Both cases timed out without their fixes.

@@ -22,6 +22,7 @@ namespace rostrum {
 namespace {
 
 constexpr Duration kProbeTimeout = std::chrono::seconds(3);
+constexpr Duration kRelaunchInterval = std::chrono::seconds(5);
 constexpr size_t kMaxConcurrentLaunches = 64;
 
 // A space keeps its data and its directory on the disks of the hosts on which it ran.
@@ -122,11 +123,23 @@ class RemoteLaunch {
     for (const Host& host : hosts) monitor.AddNode(names_.at(host.name));
     const std::vector<Status> statuses =
         RunOnHosts(hosts, UsesSlurm() ? "--slurm-task" : "--detach", monitor.GetLaunchOptions());
+    std::vector<Host> relaunch_hosts;
     for (size_t index = 0; index < hosts.size(); ++index) {
-      if (!statuses[index].ok())
+      if (!statuses[index].ok()) {
         monitor.RecordFailure(names_.at(hosts[index].name), statuses[index]);
+      } else if (!UsesSlurm()) {
+        relaunch_hosts.push_back(hosts[index]);
+      }
     }
-    return monitor.WaitUntilReady(std::bind_front(&RemoteLaunch::CheckExit, this), [&] {
+    TimePoint relaunch_time = Clock::now() + kRelaunchInterval;
+    const auto check_exit = [&](const std::string& name) {
+      if (Clock::now() >= relaunch_time) {
+        RelaunchNodes(relaunch_hosts, monitor.GetLaunchOptions());
+        relaunch_time = Clock::now() + kRelaunchInterval;
+      }
+      return CheckExit(name);
+    };
+    return monitor.WaitUntilReady(check_exit, [&] {
       std::erase_if(hosts, [this](const Host& host) {
         const Result<ProcessRecord> record = ReadProcessRecord(space_.path(), names_.at(host.name));
         return !record.ok() || !IsNew(*record);
@@ -160,6 +173,16 @@ class RemoteLaunch {
                                   {GetRemainingTime(Clock::now(), deadline), call.is_interrupted});
     });
     return statuses;
+  }
+
+  // A launch does nothing while the previous process is flushing, and SIGKILL leaves that one's
+  // record unchanged. Removes the hosts that have another record by now.
+  void RelaunchNodes(std::vector<Host>& hosts, const CallOptions& call) const {
+    std::erase_if(hosts, [this](const Host& host) {
+      const Result<ProcessRecord> record = ReadProcessRecord(space_.path(), names_.at(host.name));
+      return !record.ok() || record->pid == 0 || IsNew(*record);
+    });
+    if (!hosts.empty()) RunOnHosts(hosts, "--detach", call);
   }
 
   // False for the record of a process that started before this launch.

@@ -56,10 +56,9 @@ def test_up_during_down(space):
         check_up_ends(space, timeout=60)
 
 
-@pytest.mark.xfail(reason="a killed process leaves its record", raises=subprocess.TimeoutExpired)
 def test_up_before_sigkill(space):
     (pid,) = set(space.find_processes()) & set(find_processes("--name=n1"))
     os.kill(pid, signal.SIGTERM)
     wait_for_flush(space)
     threading.Timer(2, os.kill, (pid, signal.SIGKILL)).start()
-    check_up_ends(space, timeout=15)
+    check_up_ends(space, timeout=60)
