@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -89,6 +90,39 @@ TEST_F(ShardSequencesTest, NumberBelowManyGapsCommitsExactlyOnce) {
   }
   for (Version number = 2; number <= 30'000; number += 2)
     ASSERT_EQ(PutWithSequence({{1, 5}, number}), ErrorCode::kAlreadyExists);
+}
+
+// Known issue: the first input of a backlog is stale once newer ones have been forgotten.
+class ForgottenEventSequencesTest : public testing::Test {
+ protected:
+  static Sequence MakeSequence(uint64_t input_index) {
+    return {{MixBits(input_index), MakeOrigin(RaftGroupId{0}, input_index)}, 1};
+  }
+
+  // Omits input 1. The outputs fill two segments of old sequences.
+  void InsertLaterInputs(size_t max_old_segment_count) {
+    for (uint64_t index = 2; index < 3 * EventSequenceSet::kMaxSourceCount + 2; ++index)
+      set_.Insert(MakeSequence(index), index, max_old_segment_count);
+  }
+
+  bool IsFirstInputNew() const {
+    return set_.GetMembership(MakeSequence(1)) == EventSequenceSet::Membership::kAbsent;
+  }
+
+  EventSequenceSet set_;
+};
+
+// The limit is 0 in a shard that is over three quarters full, and 128 in any other.
+TEST_F(ForgottenEventSequencesTest, FirstInputIsNewBeyondTheSegmentLimit) {
+  InsertLaterInputs(/*max_old_segment_count=*/0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsFirstInputNew()), "IsFirstInputNew");
+}
+
+TEST_F(ForgottenEventSequencesTest, FirstInputIsNewAfterARollbackOfAnOldSequence) {
+  InsertLaterInputs(EventSequenceSet::kMaxOldSegmentCount);
+  ASSERT_TRUE(IsFirstInputNew());
+  set_.Erase(MakeSequence(2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsFirstInputNew()), "IsFirstInputNew");
 }
 
 // Sources are evicted and return, and the limit changes.
