@@ -48,14 +48,28 @@ std::optional<Version> FindUnknownVersion(const ShardState& state, const Archive
   return version;
 }
 
-std::optional<Version> FindUnreadableVersion(const ShardState& state, const ArchivedName& name) {
+// Fails if the space cannot read a version of `name`, which the new checkpoint would omit.
+Status CheckOmittedName(const ReplacementGuard& guard, const ShardState& state,
+                        const ArchivedName& name) {
   const std::optional<NameId> name_id = state.catalog().FindName(name.state.name);
-  if (!name_id) return std::nullopt;
+  if (!name_id) return {};
   for (const ArchivedVersion& version : name.versions) {
     const std::optional<VersionId> id = state.catalog().FindVersion(*name_id, version.version);
-    if (id && state.replicas().GetHealth(*id) >= Health::kUnavailable) return version.version;
+    const Health health = id ? state.replicas().GetHealth(*id) : Health::kProtected;
+    if (health == Health::kLost) {
+      return MakeError(ErrorCode::kLost,
+                       "{:?} holds the only readable copy of version {} of {:?}, whose stream "
+                       "--stream omits; choose another directory, or retire the version",
+                       guard.directory.string(), version.version, name.state.name);
+    }
+    if (health == Health::kUnavailable) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "{:?} holds version {} of {:?}, whose stream --stream omits, and which the "
+                       "space cannot read now; repeat the command, or choose another directory",
+                       guard.directory.string(), version.version, name.state.name);
+    }
   }
-  return std::nullopt;
+  return {};
 }
 
 Status CheckName(const ReplacementGuard& guard, const ShardState& state, const std::string& stream,
@@ -81,13 +95,7 @@ Status CheckName(const ReplacementGuard& guard, const ShardState& state, const s
   // In a selected stream, the copy of such a version fails.
   const bool is_omitted =
       !guard.selected_streams.empty() && !guard.selected_streams.contains(stream);
-  if (const auto version = is_omitted ? FindUnreadableVersion(state, name) : std::nullopt) {
-    return MakeError(ErrorCode::kLost,
-                     "{:?} holds the only readable copy of version {} of {:?}, whose stream "
-                     "--stream omits; choose another directory, or retire the version",
-                     guard.directory.string(), *version, name.state.name);
-  }
-  return {};
+  return is_omitted ? CheckOmittedName(guard, state, name) : Status();
 }
 
 }  // namespace
