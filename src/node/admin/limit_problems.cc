@@ -71,11 +71,13 @@ void AddLimitProblems(SpaceStatus& status, const SpaceSettings& settings) {
     if (usage.memory_bytes <= usage.memory_budget_bytes * 9 / 10) continue;
     status.problems.push_back(fmt::format(
         "{} uses {} of its memory budget of {}, near which it refuses puts; retire versions, or "
-        "raise {}",
+        "{}",
         DescribeRaftGroup(static_cast<RaftGroupId>(index)), FormatSize(usage.memory_bytes),
         FormatSize(usage.memory_budget_bytes),
-        usage.memory_budget_bytes < settings.shard_memory_bytes ? "the memory limit of its voters"
-                                                                : "shard_memory"));
+        usage.memory_budget_bytes < settings.shard_memory_bytes
+            ? "give its voters a higher memory limit or a smaller --ram, or use more --shards in a "
+              "new space"
+            : "raise shard_memory"));
   }
 }
 
