@@ -6,27 +6,54 @@
 
 #include <atomic>
 #include <cstdlib>
+#include <mutex>
 
 #include "base/errors.h"
 #include "base/tuning.h"
 #include "client/memory/idle_cleanup.h"
 #include "client/memory/object_encoding.h"
+#include "client/memory/region_cache.h"
 
 namespace rostrum::client {
 namespace {
 
-// The private region that the process released last. Reusing it saves faulting in and zeroing new
-// pages, which takes longer than the copy into them. It has no mutex, so a fork needs no handler.
-class SpareRegion final : public IdleCleanup {
+// The spare regions count as resident until the kernel needs their pages.
+uint64_t GetMaxSpareBytes() {
+  static const uint64_t kMaxSpareBytes = GetTuningValue(
+      "ROSTRUM_SPARE_BUFFER_BYTES", sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 16);
+  return kMaxSpareBytes;
+}
+
+// The process's RegionCache. A thread that finds it locked does without it, so a fork needs no
+// handler.
+class SpareRegions final : public IdleCleanup {
  public:
-  std::unique_ptr<MemoryRegion> Exchange(std::unique_ptr<MemoryRegion> region) {
-    return std::unique_ptr<MemoryRegion>(region_.exchange(region.release()));
+  std::unique_ptr<MemoryRegion> TakeRegion(uint64_t size) {
+    RegionCache::Entries evicted;
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    return lock ? cache_.TakeRegion(size, evicted) : nullptr;
+  }
+
+  // `released` was allocated with its region, because a deleter must not throw.
+  void AddRegions(RegionCache::Entries& released) {
+    RegionCache::Entries evicted;
+    std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock) return;
+    cache_.AddRegions(released, evicted);
+    lock.unlock();
+    ScheduleCleanup();
   }
 
  private:
-  void CleanUp() override { Exchange(nullptr); }
+  void CleanUp() override {
+    RegionCache::Entries evicted;
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock) return ScheduleCleanup();
+    cache_.Clear(evicted);
+  }
 
-  std::atomic<MemoryRegion*> region_ = nullptr;
+  std::mutex mutex_;
+  RegionCache cache_{std::min(GetMaxSpareBytes(), kGiB)};
 };
 
 // glibc keeps freed memory resident while any later allocation is alive.
@@ -53,18 +80,15 @@ class HeapTrimmer final : public IdleCleanup {
   std::atomic<uint64_t> peak_byte_count_ = 0;  // Since the last trim.
 };
 
-void ReleasePrivateRegion(MemoryRegion* released_region) {
-  // The spare region counts as resident until the kernel needs its pages.
-  static const uint64_t kMaxSpareBytes = GetTuningValue(
-      "ROSTRUM_SPARE_BUFFER_BYTES", sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / 16);
+void ReleasePrivateRegion(RegionCache::Entries* released_entries) {
   // A smaller region is not worth the page table updates of MADV_FREE.
   constexpr uint64_t kMinReclaimableBytes = 32 * kMiB;
-  std::unique_ptr<MemoryRegion> region(released_region);
-  const MutableByteView bytes = region->bytes;
-  if (bytes.size() > kMaxSpareBytes) return;
+  const std::unique_ptr<RegionCache::Entries> entries(released_entries);
+  const MutableByteView bytes = entries->front().region->bytes;
+  if (bytes.size() > GetMaxSpareBytes()) return;
   if (bytes.size() < kMinReclaimableBytes || madvise(bytes.data(), bytes.size(), MADV_FREE) == 0) {
-    GetProcessCleanup<SpareRegion>().Exchange(std::move(region));
-    GetProcessCleanup<SpareRegion>().ScheduleCleanup();
+    entries->front().release_time = Clock::now();
+    GetProcessCleanup<SpareRegions>().AddRegions(*entries);
   }
 }
 
@@ -113,10 +137,8 @@ Result<MemoryRegion> AllocatePrivateMemory(uint64_t size) {
     return MemoryRegion{{static_cast<std::byte*>(data), size}, {data, release}};
   }
   const uint64_t capacity = AlignUp(size, kHugePageBytes);
-  std::unique_ptr<MemoryRegion> region = GetProcessCleanup<SpareRegion>().Exchange(nullptr);
-  if (!region || region->bytes.size() < capacity ||
-      region->bytes.size() > capacity + capacity / 4) {
-    region.reset();
+  std::unique_ptr<MemoryRegion> region = GetProcessCleanup<SpareRegions>().TakeRegion(capacity);
+  if (!region) {
     Result<MemoryRegion> new_region = ReserveAddressSpace(capacity);
     ROSTRUM_RETURN_IF_ERROR(new_region);
     ROSTRUM_RETURN_IF_ERROR(MapAnonymousPages(new_region->bytes));
@@ -126,7 +148,9 @@ Result<MemoryRegion> AllocatePrivateMemory(uint64_t size) {
     region = std::make_unique<MemoryRegion>(std::move(*new_region));
   }
   const MutableByteView bytes = region->bytes.first(size);
-  return MemoryRegion{bytes, {region.release(), ReleasePrivateRegion}};
+  auto entries = std::make_unique<RegionCache::Entries>();
+  entries->push_back({std::move(region)});
+  return MemoryRegion{bytes, {entries.release(), ReleasePrivateRegion}};
 }
 
 }  // namespace rostrum::client
