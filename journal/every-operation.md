@@ -101,6 +101,7 @@ with 5,000 and 100,000 versions of one name and of as many names; with 3,000 dec
 | --- | --- | ---: | ---: |
 | `put_async` of 65 KiB, 300 KiB and 1 MB to one name, ms each | Each commit waited for the reply to the previous one | 3.0, 2.0, 2.7 | 0.6, 0.8, 0.9 |
 | The same over TCP, to many names | An upload had no copy to resend, so the call waited for its commit. It now copies up to 1 MiB. | 3.6, 3.8, 5.3 | 0.9, 1.0, 2.9 |
+| A loop of `get_many` of 32 objects of 3 MB, ms per object (`get`: 0.5 to 0.7) | The process kept one released region, so the others needed new pages. It keeps a whole batch once it has missed one. | 1.38 | 0.43, 0.49 |
 | `step.read_many` of single elements in 2,744 and 13,824 blocks, µs each | Each read tested every block. A bounding volume hierarchy now finds them, and also the overlaps. | 262, 1,471 | 32, 19 |
 | `subscribe_steps` with a backlog of 2,000 steps of one name, the nodes' ms of CPU time per step | A shard without versions of a page returned up to 1,024 complete steps for each poll | 3.3 | 1.7 |
 
