@@ -1,5 +1,6 @@
 """Runs the workload on a cluster, injects and records faults, and checks the history."""
 
+import collections
 import concurrent.futures
 import contextlib
 import itertools
@@ -24,6 +25,7 @@ from recording_client import HistoryWriter, RecordingClient, check_result
 # Only a hang exceeds this on an overloaded machine. In seconds.
 CALL_TIMEOUT = 30
 _RECOVERY_TIMEOUT = 120
+_GENERATION_SHIFT = 40
 _UNPROTECTED_STREAM_PREFIXES = ("scratch", stream_workload.STREAM_PREFIX)
 _ERASED_TIERS = {
     "freeze": "nothing",
@@ -42,12 +44,23 @@ def list_domains(nodes):
     return [node.rack or node.name for node in nodes]
 
 
+def list_version_numbers(known_versions):
+    """Return every number up to the highest known one, except those that a recovery skipped."""
+    highest_versions = {version >> _GENERATION_SHIFT: version for version in sorted(known_versions)}
+    return [
+        version
+        for generation, highest_version in highest_versions.items()
+        for version in range((generation << _GENERATION_SHIFT) + 1, highest_version + 1)
+    ]
+
+
 class CheckedRun:
     """`client` is for the test's own calls, which become part of the history.
 
     With `changes_streams`, each worker also runs a poller and the roles of stream_workload.
     With `pulls_backlog`, it also runs those of pull_workload.
     With `uses_queues_and_steps`, it also runs those of queue_workload and step_workload.
+    It also runs the ROLES of each module that `role_modules` names.
     """
 
     def __init__(
@@ -59,21 +72,26 @@ class CheckedRun:
         changes_streams=False,
         pulls_backlog=False,
         uses_queues_and_steps=False,
+        role_modules=(),
+        streams=workload.STREAMS,
+        python=sys.executable,
     ):
         self.cluster = cluster
         self.directory = cluster.directory / "history"
         self.directory.mkdir()
         self.workers = {}
+        self._python = python
         self._indexes = itertools.count(1)
         self._config = {"seed": seed, "call_rate": call_rate, "timeout": call_timeout}
         self._config |= {"changes_streams": changes_streams, "pulls_backlog": pulls_backlog}
         self._config["uses_queues_and_steps"] = uses_queues_and_steps
+        self._config["role_modules"] = role_modules
         self._abandoned_streams = []
         self.faults = {}
         self._disk_snapshots = {}
         self._initial_status = cluster.get_status()
         self.client = self.connect(cluster.nodes[0])
-        for stream, policy in workload.STREAMS.items():
+        for stream, policy in streams.items():
             check_result(self.client.create_stream(stream, **policy))
         if pulls_backlog:
             check_result(self.client.create_stream(pull_workload.STREAM, **pull_workload.SETTINGS))
@@ -94,7 +112,7 @@ class CheckedRun:
             placement = {"index": index, "node": node.name, "second_node": second_node.name}
             config = json.dumps(self._config | paths | placement)
             self.workers[index] = spawn_process(
-                [*node.command_prefix, sys.executable, workload.__file__, config],
+                [*node.command_prefix, self._python, workload.__file__, config],
                 env=make_environment(self.cluster.space),
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
@@ -261,7 +279,9 @@ class CheckedRun:
             self.kill_worker(index)
         if artifacts := os.environ.get("ROSTRUM_TEST_ARTIFACTS"):
             destination = Path(artifacts, self.cluster.directory.name)
-            ignore = shutil.ignore_patterns("data", "space", "*-snapshot-*")
+            ignore = shutil.ignore_patterns(
+                "data", "space", "*-snapshot-*", "hosts", "spill", "checkpoint", "restored"
+            )
             shutil.copytree(self.cluster.directory, destination, ignore=ignore)
             print(f"The history and the logs are in {destination}")
 
@@ -368,19 +388,18 @@ class CheckedRun:
         check_result(self.client.close_stream(queue_workload.STREAM))
 
     def _audit_versions(self):
-        highest_versions = {}
+        known_versions = collections.defaultdict(set)
         for record in read_history([self.directory]):
             if record.name and record.operation in ("put", "get", "stat", "poll"):
-                version = record.get_versions()[-1]
-                highest_versions[record.name] = max(highest_versions.get(record.name, 0), version)
+                known_versions[record.name].add(record.get_versions()[-1])
 
         def audit_name(name, node):
             client = self.connect(node)
             with contextlib.closing(client.client):
                 latest_version = client.get(name, is_audit=True).get("version", 0)
-                for version in range(1, max(highest_versions[name], latest_version) + 1):
+                for version in list_version_numbers(known_versions[name] | {latest_version}):
                     if client.get(name, version=version, is_audit=True)["result"] == "unavailable":
                         break
 
         with concurrent.futures.ThreadPoolExecutor(4) as executor:
-            list(executor.map(audit_name, highest_versions, itertools.cycle(self.cluster.nodes)))
+            list(executor.map(audit_name, known_versions, itertools.cycle(self.cluster.nodes)))

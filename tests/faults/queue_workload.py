@@ -2,6 +2,7 @@
 
 import itertools
 import time
+from pathlib import Path
 
 from recording_client import MEDIUM_NAME_PREFIX, PUT_LAYOUTS
 
@@ -17,6 +18,8 @@ ACK_TIMEOUT = 1.0
 MAX_DELIVERIES = 3
 # Every member fails the first deliveries of one step in this many, which parks it.
 FAILING_STEP_PERIOD = 97
+# BATCH_GROUP stalls while the history directory has this file.
+STALL_FILE_NAME = "stall"
 
 
 def put_tasks(role, stopped):
@@ -61,6 +64,8 @@ def consume_in_batches(role, _stopped):
     polls, seconds_per_byte = [], 0
     with subscription["handle"]:
         while not subscription["handle"].ended:
+            while Path(role.config["history_directory"], STALL_FILE_NAME).exists():
+                time.sleep(0.1)
             poll = role.client.poll(subscription, timeout=0.02 if polls else 1)
             polls += [poll] if poll["event"] else []
             if role.random.random() < 0.02:

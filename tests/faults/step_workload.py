@@ -24,7 +24,7 @@ SUBSCRIPTIONS = [
     (None, None),
 ]
 ROW_COUNT = 24
-_TIMEOUT_ERRORS = (rostrum.UnavailableError, rostrum.OutcomeUnknownError, rostrum.BackpressureError)
+TIMEOUT_ERRORS = (rostrum.UnavailableError, rostrum.OutcomeUnknownError, rostrum.BackpressureError)
 
 
 class StepStream:
@@ -51,7 +51,7 @@ def call_until_success(role, operation, function, *arguments, **options):
     """Record each attempt. Any error but a timeout propagates."""
     while True:
         role.choose_timeout()
-        with contextlib.suppress(*_TIMEOUT_ERRORS):
+        with contextlib.suppress(*TIMEOUT_ERRORS):
             return call_once(role, operation, function, *arguments, **options)
 
 
@@ -81,11 +81,11 @@ def put_step(role, stream, run, step, name_count, ranks):
             futures.append(
                 role.client.client.put_async(name, {"c": block}, timeout=timeout, **options)
             )
-    except _TIMEOUT_ERRORS:
+    except TIMEOUT_ERRORS:
         pass
     success_count = 0
     for future in futures:
-        with contextlib.suppress(*_TIMEOUT_ERRORS):
+        with contextlib.suppress(*TIMEOUT_ERRORS):
             future.result()
             success_count += 1
     return success_count == name_count

@@ -7,6 +7,7 @@ exits when its subscriptions have ended.
 import collections
 import contextlib
 import faulthandler
+import importlib
 import itertools
 import json
 import os
@@ -208,6 +209,8 @@ def main():
     faulthandler.enable()
     faulthandler.register(signal.SIGUSR1, chain=True)
     stopped = threading.Event()
+    # An import holds the GIL, so it must not delay the calls of running roles.
+    extensions = list(map(importlib.import_module, config["role_modules"]))
 
     def start_role(role_name, function, *arguments, node=config["node"]):
         arguments = config | {"node": node}, role_name, function, stopped, *arguments
@@ -264,6 +267,7 @@ def main():
             )
             for index, arguments in enumerate(step_workload.SUBSCRIPTIONS)
         ]
+    threads += [start_role(*role) for module in extensions for role in module.ROLES.items()]
     sys.stdin.read()
     stopped.set()
     for thread in threads + step_readers:
