@@ -29,17 +29,17 @@ Every run below used a build of d6cdda9 on two cores of a loaded machine. Later 
 
 | Text | Narrows | True of the code |
 | --- | --- | --- |
-| Spared versions retire late | RET-1, STR-1, in favour of P4 | Yes, after corrections to `guarantees.md` and `directory.md` |
+| Spared versions retire late | Timely retirement, in favour of P4 | Yes, after corrections to `guarantees.md` and `directory.md` |
 | `recovery-hold`; a change that the space directory refused is undone | P4, less than before; an open bug | Yes, but the hold needs the loss of every group, which the text omitted |
-| Unrelated recoveries repeat numbers | REC-3; an open bug | Yes |
+| Unrelated recoveries repeat numbers | Unique numbers after a recovery; an open bug | Yes |
 | Reservations end with their process, or with lost disk space | P1 for lineage, less than before; an open bug | Yes, after a correction for the next stage's reserve |
-| A refused put has regenerated copies of any recipe evicted | P1 for lineage, in favour of CAP-3: such a version needs its worker again | Yes |
-| Event sequences may exceed a shard's budget | CAP-4, by at most 16 MiB, in favour of CAP-3 | Yes |
-| Stale integers after a long rollback; steps refused after a reopening; restores and imports refused on fewer domains; 16 MiB of group names; `commit()` after a replaced thread | New explicit errors under PUT-5, RUN-4, CKP-6, ARC-2, LIM-2 and PT-2 | Yes |
-| Events wait beyond 1,024 expected rollbacks; a rollback restarts a handover | SUB-2; SUB-4, an open bug | Yes |
-| The standby exits after 15 minutes without an answer | JOB-4; the behaviour is not new | Yes |
-| A deleted spill directory must be created again | LIVE-7, as at the start of the round: a fix was undone | Yes |
-| Reads wait for former holders after each resume | P5's *lost* is late, as at the start of the round; an open bug | Yes |
+| A refused put has regenerated copies of any recipe evicted | P1 for lineage, in favour of draining a full space: such a version needs its worker again | Yes |
+| Event sequences may exceed a shard's budget | Bounded memory, by at most 16 MiB, in favour of draining a full space | Yes |
+| Stale integers after a long rollback; steps refused after a reopening; restores and imports refused on fewer domains; 16 MiB of group names; `commit()` after a replaced thread | New explicit errors | Yes |
+| Events wait beyond 1,024 expected rollbacks; a rollback restarts a handover | Independent names; balancing without repeats, an open bug | Yes |
+| The standby exits after 15 minutes without an answer | The standby's takeover; the behaviour is not new | Yes |
+| A deleted spill directory must be created again | Recovery without an operator, as in earlier code: a fix was undone | Yes |
+| Reads wait for former holders after each resume | P5's *lost* is late, as in earlier code; an open bug | Yes |
 | The hedge of a hung sync goes to "another domain" | No | No; corrected to "another node" |
 | Two known issues, on lineage's capacity and on a deletion's events | No | Outdated; corrected |
 | All other changed sentences | No | No error found |
