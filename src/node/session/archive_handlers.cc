@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "node/get/version_info.h"
 #include "node/session/name_restore_router.h"
+#include "node/session/shard_check.h"
 #include "protocol/directory_messages.h"
 #include "protocol/run_restore_messages.h"
 
@@ -13,11 +14,6 @@ namespace {
 
 constexpr Duration kMinHoldTime = std::chrono::milliseconds(100);
 constexpr Duration kMinPollTimeout = std::chrono::seconds(2);
-
-Status CheckShard(const ClusterMap& map, RaftGroupId shard) {
-  if (ToInteger(shard) < map.shards.size()) return {};
-  return MakeError(ErrorCode::kInvalidArgument, "the space has no shard {}", ToInteger(shard));
-}
 
 }  // namespace
 

@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/errors.h"
 #include "node/get/batch_lookup.h"
+#include "node/session/shard_check.h"
 #include "protocol/directory_messages.h"
 
 namespace rostrum {
@@ -152,10 +153,7 @@ Task<Result<std::map<RaftGroupId, ShardClock>>> BatchHandlers::BeginScan(
 Task<Result<RetireMatchingRequest::Reply>> BatchHandlers::RetireMatching(
     session::RetireMatchingRequest request) {
   const RetireMatchingRequest& retirement = request.shard_request;
-  if (ToInteger(retirement.shard) >= context_.view.map().shards.size()) {
-    co_return MakeError(ErrorCode::kInvalidArgument, "the space has no shard {}",
-                        ToInteger(retirement.shard));
-  }
+  ROSTRUM_CO_RETURN_IF_ERROR(CheckShard(context_.view.map(), retirement.shard));
   co_return co_await context_.leaders.Call(retirement.shard, retirement,
                                            context_.loop.MakeDeadline(request.timeout));
 }

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "node/get/version_info.h"
+#include "node/session/shard_check.h"
 #include "protocol/directory_messages.h"
 
 namespace rostrum {
@@ -97,10 +98,7 @@ Task<Result<NameStatePage>> MetadataHandlers::ListNameStates(
     session::ListNameStatesRequest request) {
   const ListNameStatesRequest& list = request.shard_request;
   const uint32_t shard_count = view_.map().shards.size();
-  if (ToInteger(list.shard) >= shard_count) {
-    co_return MakeError(ErrorCode::kInvalidArgument, "the space has no shard {}",
-                        ToInteger(list.shard));
-  }
+  ROSTRUM_CO_RETURN_IF_ERROR(CheckShard(view_.map(), list.shard));
   Result<NameStatePage> page =
       co_await leaders_.Call(list.shard, list, loop_.MakeDeadline(request.timeout));
   const bool is_needed = view_.map().CanMatch(list.pattern, list.shard);
