@@ -36,6 +36,8 @@ class RollingRestartSimulator {
       LogUsage();
     }
     loop_.RunFor(10s);
+    // The client reports a refusal only after several attempts, which can take longer.
+    EXPECT_TRUE(loop_.RunUntil([this] { return refusal_count_ > 0; }, 1min));
     producers.CancelAll();
     loop_.RunFor(30s);
     CheckLimits();
@@ -129,7 +131,6 @@ class RollingRestartSimulator {
                                   divide(total.used_copy_count, total.limit_copy_count));
     Log(LogLevel::kInfo, "the replicas take {:.3f} of the limits", share);
     EXPECT_LE(share, 1);
-    EXPECT_GT(refusal_count_, 0);
   }
 
   template <RequestMessage Request>
