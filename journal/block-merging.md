@@ -19,7 +19,7 @@ The limit of puts leaves the disk space for a repair only if the repair packs it
 | **Merge after a repair or restore was refused** | Chosen. Puts and drains pay nothing. |
 
 A pass takes the blocks of which over a sixteenth is unused, in file order, and writes up to 1 MiB at a time. It omits a write that would free nothing, and ends once it has freed
-a sixteenth of the disk. Durable replicas get blocks of their own, because admission counts on moving the others to RAM.
+a sixteenth of the disk. If spill has filled the disk, other replicas first move to RAM, but only if the merge can free a sector: the last block of a merge stays underfilled. Durable replicas get blocks of their own, because admission counts on moving the others to RAM.
 
 `PackCompactor::RewriteBlock` could not be used. It writes the first copy alone, and a write that finds no space leaves its copies suspect.
 

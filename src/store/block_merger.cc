@@ -29,7 +29,7 @@ Task<> BlockMerger::MergeBlocks(std::vector<ObjectId> objects,
   // A block with a durable copy could not move to RAM, so other copies do not join it.
   for (const bool are_durable : {true, false}) {
     BlockQueue blocks = co_await FindUnderfilledBlocks(objects, are_durable);
-    if (!blocks.empty() && !reservation)
+    if (!blocks.empty() && !reservation && space_.is_capacity_enforced())
       reservation =
           co_await provide_disk_space(std::min(max_freed_bytes, StagingPool::kBufferBytes));
     // A flush needs the disk for the replicas that are only in RAM.
@@ -59,13 +59,20 @@ Task<BlockMerger::BlockQueue> BlockMerger::FindUnderfilledBlocks(std::span<const
     usage.live_bytes += copy->GetDescriptor().size + GetMaxEntrySize(copy->GetDescriptor());
   }
   BlockQueue blocks;
+  uint64_t live_bytes = 0;
+  uint64_t block_bytes = 0;
   for (; !usages.empty(); usages.erase(usages.begin())) {
     if (usages.size() % kRecoveryStepSize == 0) co_await Sleep(loop_, Duration::zero());
     const BlockUsage& usage = usages.begin()->second;
     // The padding of a full block is below this share.
     const std::shared_ptr<DiskBlock> block = usage.block.lock();
-    if (block && 16 * usage.live_bytes < 15 * block->range.length) blocks.push_back(block);
+    if (!block || 16 * usage.live_bytes >= 15 * block->range.length) continue;
+    blocks.push_back(block);
+    live_bytes += usage.live_bytes;
+    block_bytes += block->range.length;
   }
+  // The last block of a merge stays underfilled, and must not displace replicas in every pass.
+  if (block_bytes <= AlignUp(live_bytes + live_bytes / 16, kSectorBytes)) blocks.clear();
   co_return blocks;
 }
 

@@ -36,7 +36,12 @@ class DurableCapacityTest : public StoreFixture {
     std::vector<ObjectId> ids;
     for (const ObjectDescriptor& object : objects) ids.push_back(object.id);
     return store_->MergeBlocks(std::move(ids),
-                               [](uint64_t) -> Task<std::shared_ptr<void>> { co_return nullptr; });
+                               std::bind_front(&DurableCapacityTest::CountSpaceRequest, this));
+  }
+
+  Task<std::shared_ptr<void>> CountSpaceRequest(uint64_t /*byte_count*/) {
+    ++space_request_count_;
+    co_return nullptr;
   }
 
   void MergeBlocks(const ObjectList& objects) {
@@ -69,6 +74,8 @@ class DurableCapacityTest : public StoreFixture {
   }
 
   uint64_t GetUsedBytes() const { return store_->GetUsage().disk_used_bytes; }
+
+  uint64_t space_request_count_ = 0;
 };
 
 // After a failure, each survivor needs a replica of every version.
@@ -121,9 +128,10 @@ TEST_F(DurableCapacityTest, FullBlocksAreNotWrittenAgain) {
   const ObjectList objects = StoreUnderfilledBlocks();
   for (int pass = 0; pass < 8; ++pass) MergeBlocks(objects);
   EXPECT_LT(GetUsedBytes(), 2 * objects.size() * kKiB);
-  disk_.write_count = 0;
+  disk_.write_count = space_request_count_ = 0;
   MergeBlocks(objects);
   EXPECT_EQ(disk_.write_count, 0);
+  EXPECT_EQ(space_request_count_, 0);
 }
 
 TEST_F(DurableCapacityTest, MergedCopiesSurviveAPowerLossAtAnyStage) {
