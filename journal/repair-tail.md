@@ -42,8 +42,29 @@ compared. The other columns are the mean and the worst of 12 seeds of `RepairTim
 The second row mistook a source whose other transfers had just ended for a saturated one.
 
 We had blamed the hedges for all of that 14%. A run with a single hedge still took 1.129. Nearly all of it is lost when the transfers become overdue:
-each reconnects in its new class and discards the chunk in transit, which is an eighth of an object in this test. A change of class in place would save that. It is not built, because
-a large object loses only a small part.
+each reconnects in its new class and discards the chunk in transit, which is an eighth of an object in this test. So the change of class now waits for the next chunk's arrival.
+
+| Longest wait | Slow source: mean and worst of 40 seeds | 40% load, 6 seeds | Slow and loaded, 6 seeds |
+| --- | --- | --- | --- |
+| None | 1.135, 1.144 | 0.94 to 1.06 | 1.33 to 2.00 |
+| 1 s | 1.090, 1.103 | | |
+| **2 s, half of `failure_timeout`** | 1.053, 1.062 | 0.97 to 1.06 | 1.32 to 1.96 |
+| 4 s | 1.053, 1.062 | | |
+
+A transfer that gets no chunk becomes overdue 2 s later. The minimum share serves some transfer of its link meanwhile, and that one changes its class.
+
+## The tail at full size
+
+[There](time-at-full-size.md), the last 36 versions took from 18 to 37 s. Two further scenarios of `RepairTimeTest`, which are not committed, looked for that shape (4 seeds each).
+
+| Beside puts at 40% of a normal link | Half | 90% | Last |
+| --- | --- | --- | --- |
+| A quarter of the targets are 10 times slower | 8 to 9 s | 12 to 19 s | 14 to 31 s |
+| One source's link is 4 times slower, so that its own producer saturates it | 8 to 9 s | 43 to 47 s | 48 to 61 s |
+
+The second has it. The slow link needs 32 s for its versions alone, so repair already gets a half to two thirds of it. With two replicas there is no other source, and another target or a detour
+uses the same link. What remains is to stop that node's puts, which gains at most a factor of 1.5 to 1.9 and lengthens the hand-offs that are already last, or to keep a third replica. Neither was done.
+That the sources at full size were such machines is still not traced.
 
 ## Not built
 
@@ -52,4 +73,4 @@ a large object loses only a small part.
 - **Detours for overdue repair**, a change of one line, gave 1.17 to 1.47 in the last column and nothing in the others. It is the only remedy for the last object of a source whose paths are all
   slow. It stays off, because the trials' evidence and `status`'s slow paths assume foreground transfers.
 
-These are simulated times. The tail at full size has not been measured again.
+These are simulated times.

@@ -162,10 +162,17 @@ Task<Status> ObjectFetcher::FetchInBackground(std::shared_ptr<Copy> copy,
                                               std::vector<NodeId> holders, TimePoint overdue_time) {
   FetchOptions options{.traffic_class = TrafficClass::kBackground, .holders = std::move(holders)};
   if (!loop_.HasPassed(overdue_time)) {
-    auto fetch = transfer_.Fetch(copy, options);
-    const std::optional<Status> status =
-        co_await RunWithDeadline(loop_, std::move(fetch), overdue_time);
-    if (status) co_return *status;
+    constexpr Duration kPollInterval = std::chrono::milliseconds(5);
+    const Future<Status> result(loop_);
+    TaskGroup fetch;
+    fetch.Spawn(ResolveFuture(transfer_.Fetch(copy, options), result));
+    co_await result.Wait(overdue_time);
+    // The change discards the chunk in transit, so it waits briefly for the next arrival.
+    const TimePoint deadline = loop_.MakeDeadline(view_.settings().failure_timeout / 2);
+    const uint64_t ready_bytes = copy->GetReadyBytes();
+    while (!result.IsReady() && copy->GetReadyBytes() == ready_bytes && !loop_.HasPassed(deadline))
+      co_await result.Wait(loop_.MakeDeadline(kPollInterval));
+    if (result.IsReady()) co_return result.GetValue();
   }
   options.traffic_class = TrafficClass::kOverdue;
   co_return co_await transfer_.Fetch(copy, options);
