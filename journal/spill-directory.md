@@ -44,8 +44,31 @@ replacement, whose data stayed absent without a warning. The nodes that started 
 
 ## Results
 
-[The figures](../docs/performance.md#spill) meet the targets for refusals and the rate at 99% of the filesystem's limit, and for the p99 only with headroom. The slow puts at 99% were not traced.
-The likely cause is that the filesystem falls behind until arenas are full, so that puts go straight to it.
+[The figures](../docs/performance.md#spill) meet the targets for refusals and the rate at 99% of the filesystem's limit, and for the p99 only with headroom.
+
+### The slow puts on a saturated filesystem
+
+Two runs with an eighth of the sizes (`--ram 24MB --snapshot-size 500KB --reduced-size 500KB`) had limits on both sides of the 40.6 MB/s that the stall needs. The VM's load was 120 in the first, and up to 1,000 in the second,
+which also slowed its analysis. The rates and shares are from 30 s within the stall.
+
+| Limit of the filesystem | 40.5 MB/s | 38.4 MB/s |
+| --- | --- | --- |
+| Put p99 before / during the stall | 17 / 23 ms | 104 / 1,690 ms |
+| Writes of each of the two nodes that produce the backlog | 10.3 MB/s | 3.0 to 3.1 MB/s |
+| Writes of each other node | 1.5 to 3.0 MB/s | 3.1 to 3.4 MB/s |
+| Share of its time that an analysis rank spends in puts | 14% | 85% |
+| Writes per replica | 0.97 | 1.54 |
+
+So it is a threshold, not a gradual rise. While some nodes have less to write than their equal share, the producers' nodes get the rest of the filesystem's rate, and overflow for the remainder. Once all are above 60% of their arenas,
+none accepts overflow, the filesystem divides its rate equally, and the arenas fill. Puts then go straight to it, analysis falls behind, and its input is spilled too, which raises the demand and keeps the state until the stall ends.
+The runs at 99% had the same sign, 1.24 to 1.29 writes per replica, but have not been repeated with these counters.
+
+Above 100% some put has to wait. The margin below it is the RAM between 50% and 60% of the other nodes, which is 0.6 s of this backlog, or 1% of a 60 s stall. Two changes would widen it, and neither was built:
+
+| Option | Verdict |
+| --- | --- |
+| Accept overflow up to 75%, and give it from 85% | By calculation, it moves the threshold by 1.5% of the rate, and halves the RAM that a producer's node has for a burst. |
+| Start to spill at 25% | It moves the threshold by 3%, but writes to the shared filesystem in a steady state. |
 
 The first small runs blocked puts for 20 s, which looked like a hang of the filesystem. It was the benchmark: each node had its own memory cgroup, and divided that limit by the node count again.
 
