@@ -175,7 +175,7 @@ def fill_small() -> None:
     sleep_until(0)
     while count < settings["count"] and time.time() < end_time:
         for future in [
-            client.put_async(f"label/{rank}/{count + index}", data) for index in range(8)
+            client.put_async(f"{phase}/{rank}/{count + index}", data) for index in range(8)
         ]:
             try:
                 future.result()
@@ -183,6 +183,28 @@ def fill_small() -> None:
                 write_record("error", error=repr(error)[:160])
         count += 8
     write_record("filled", count=count)
+
+
+def retire_objects() -> None:
+    sleep_until(0)
+    write_record("retired", count=client.retire_all(settings["name"].format(rank=rank)))
+
+
+def probe_small() -> None:
+    """Time single puts, and gets of the first `count` objects that node 0 put in a small phase."""
+    generator, data = np.random.default_rng(rank), np.random.default_rng(0).bytes(4000)
+    for index, offset in enumerate(np.sort(generator.uniform(0, settings["duration"], 20))):
+        sleep_until(offset)
+        begin = time.time()
+        client.put(f"{phase}/{rank}/{index}", data)
+        middle = time.time()
+        value = client.get(f"{settings['name']}/0/{generator.integers(settings['count'])}")
+        write_record(
+            "probed",
+            put_ms=round((middle - begin) * 1000, 2),
+            get_ms=round((time.time() - middle) * 1000, 2),
+            intact=bytes(value.data) == data,
+        )
 
 
 def fill_large() -> None:
@@ -211,6 +233,8 @@ client = rostrum.connect(node=node_name)
     "A": run_analysis,
     "T": run_training,
     "small": fill_small,
+    "retire": retire_objects,
+    "probe": probe_small,
     "large": fill_large,
     "read": read_object,
 }[role]()

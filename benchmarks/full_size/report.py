@@ -92,6 +92,8 @@ def report_campaign() -> None:
         f"of which to a node without a replica {second_hops};",
         f"repeats {len(records['got']) - len(deliveries)}",
     )
+    sent_mb = sum(sum(host["samples"]["sent_mb"]) for host in hosts)
+    print(f"interface bytes per snapshot byte: {sent_mb / len(puts) / hosts[0]['size_mb']:.2f}")
     for name in next(iter(puts.values()))["timings"]:
         print(
             f"  put phase {name:12}",
@@ -181,13 +183,16 @@ if len(records["status"]) > 1:
     report_status()
 for kind, field in (
     ("filled", "time"),
+    ("retired", "time"),
+    ("probed", "put_ms"),
+    ("probed", "get_ms"),
     ("retained", "time"),
     ("read", "received"),
 ):
     if records[kind]:
         total = sum(record.get("count", 1) for record in records[kind])
         print(
-            f"{kind}: {total}; p50 p90 p99 max",
+            f"{kind}: {total}; {field}, p50 p90 p99 max",
             format_quantiles([record.get(field, math.inf) for record in records[kind]]),
         )
 all_records = [record for group in records.values() for record in group]
