@@ -105,6 +105,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Send method, streams, chunks, burst order and pages](send-path.md)
 - [Chunks choose their path: holders, detours and link scheduling](chunk-paths.md)
 - [Detours of late transfers](detours-of-late-transfers.md)
+- [The cost of self-tests](cost-of-self-tests.md)
 - [Hand-offs beside a broadcast](background-traffic.md)
 - [Serving hundreds of simultaneous readers](fan-in.md)
 - [CPU time per delivered byte](cpu-per-byte.md)
@@ -156,6 +157,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Where the time goes at full size (66f9ddb)](time-at-full-size-0.3.md)
 - [Where the time goes on 50 machines, through faults](time-on-50-machines-through-faults.md)
 - [Where the time goes at full size](time-at-full-size.md)
+- [Limits beyond the full size](limits-beyond-full-size.md)
 
 ## Tests and reviews
 

@@ -51,7 +51,7 @@ In the simulator, a source with 100 ms round trips and an eighth of its link on 
 
 Late trials are on. Where paths are slow, they brought the last from over 25 s to about the limit's. Where whole machines are slow, they gain little, add 0.1 to 0.6 s to the median, and relay a twentieth more of the bytes;
 two of the overloaded runs also had 45 and 125 second transfers of 830, against 9. `ROSTRUM_LATE_PERCENT=0` turns them off.
-They need a round trip of 25 ms and five chunks per second. **That last form of the condition has not run on separate machines.**
+They need a round trip of 25 ms and five chunks per second. In that form they shortened the last hand-off in [three of three pairs of runs](cost-of-self-tests.md#answer) on a third set of machines.
 
 ## What failed
 

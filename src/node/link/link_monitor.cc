@@ -78,11 +78,14 @@ Task<> LinkMonitor::WatchTransfers() {
     const Duration slow_receive_time = UpdateLatePeriod(downlink, share, slow_receiving);
     const Duration slow_send_time = UpdateLatePeriod(uplink, share, sending);
     // A period at the lower rate may have begun one poll later.
+    const Duration receive_time = slow_receive_time + tunables_.poll_interval;
+    const Duration delay = UpdateTestDelay(receive_time >= tunables_.late_receive_time ||
+                                           slow_send_time >= tunables_.late_send_time);
     const bool tests_rate =
         (late_time >= tunables_.late_receive_time &&
-         slow_receive_time + tunables_.poll_interval >= tunables_.late_receive_time &&
-         CountTokens() >= 1) ||
-        (slow_send_time >= tunables_.late_send_time && CountTokens() >= tunables_.max_token_count);
+         receive_time >= tunables_.late_receive_time + delay && CountTokens() >= 1) ||
+        (slow_send_time >= tunables_.late_send_time + delay &&
+         CountTokens() >= tunables_.max_token_count);
     // The rest of an abandoned flow occupies the link, and is not counted.
     if (!loop_.HasPassed(padding_time_ + 2 * tunables_.measurement_time)) continue;
     if ((!tests_rate && late_time < tunables_.late_receive_time) || helpers_.empty() ||
@@ -90,7 +93,8 @@ Task<> LinkMonitor::WatchTransfers() {
       continue;
     }
     co_await RunSelfTest(tests_rate);
-    receiving = slow_receiving = {loop_.GetTime(), transfers_.downlink->GetLoad().total_bytes};
+    receiving = {loop_.GetTime(), transfers_.downlink->GetLoad().total_bytes};
+    if (tests_rate || delay == Duration::zero()) slow_receiving = receiving;
     if (tests_rate) sending = {loop_.GetTime(), transfers_.uplink->GetLoad().total_bytes};
   }
 }
@@ -104,6 +108,12 @@ Duration LinkMonitor::UpdateLatePeriod(const LinkScheduler::Load& load, double r
     period = {now, load.total_bytes};
   }
   return now - period.start_time;
+}
+
+Duration LinkMonitor::UpdateTestDelay(bool is_slow) {
+  if (loop_.HasPassed(passed_tests_expiry_time_)) passed_test_count_ = 0;
+  if (is_slow) passed_tests_expiry_time_ = loop_.MakeDeadline(tunables_.evidence_lifetime);
+  return passed_test_count_ < tunables_.prompt_test_count ? Duration::zero() : tunables_.test_delay;
 }
 
 double LinkMonitor::CountTokens() const {
@@ -190,7 +200,10 @@ Task<> LinkMonitor::RunSelfTest(bool tests_rate) {
   pings.Spawn(ResolveFuture(DetectPacketLoss(), loses_packets));
   std::list<ProbeFlow> flows;
   std::optional<Measurement> evidence;
-  if (tests_rate) evidence = co_await TestRate(flows);
+  if (tests_rate) {
+    evidence = co_await TestRate(flows);
+    ++passed_test_count_;
+  }
   if (!evidence) {
     flows.clear();
     co_await loses_packets.Wait();
@@ -200,6 +213,7 @@ Task<> LinkMonitor::RunSelfTest(bool tests_rate) {
   }
   if (!evidence || !view_.AllowsDegradation()) co_return;
 
+  passed_test_count_ = 0;
   const LinkConditionNotice notice{static_cast<uint64_t>(evidence->bytes_per_second),
                                    static_cast<uint64_t>(evidence->helper_bytes_per_second)};
   Log(LogLevel::kWarning,

@@ -75,6 +75,9 @@ class LinkMonitor {
   Task<> WatchTransfers();
   Duration UpdateLatePeriod(const LinkScheduler::Load& load, double rate_share,
                             LatePeriod& period) const;
+  // Returns how much longer the link must be slow before a rate test. Passed tests count until it
+  // has not been slow for `evidence_lifetime`.
+  Duration UpdateTestDelay(bool is_slow);
   double CountTokens() const;
   void TakeToken();
 
@@ -128,6 +131,8 @@ class LinkMonitor {
   // Transfers within a host or a zone overstate what a probe can reach.
   double max_reference_rate_ = 0;
   TimePoint max_reference_expiry_time_ = TimePoint::min();
+  uint32_t passed_test_count_ = 0;
+  TimePoint passed_tests_expiry_time_ = TimePoint::min();
   TimePoint full_token_time_;  // When the node has `max_token_count` again.
   LinkBytes padding_bytes_;    // Includes the tests of other nodes.
   TimePoint padding_time_;     // When that last grew.

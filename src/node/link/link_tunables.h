@@ -25,6 +25,10 @@ struct LinkTunables {
   // limited by its receivers.
   Duration late_receive_time = std::chrono::milliseconds(150);
   Duration late_send_time = std::chrono::seconds(1);
+  // After this many passed rate tests, those two times grow by `test_delay`, because a congested
+  // network has short slow periods all the time (journal/cost-of-self-tests.md).
+  uint32_t prompt_test_count = 3;
+  Duration test_delay = std::chrono::seconds(3);
   Duration screening_time = std::chrono::milliseconds(100);
   Duration measurement_time = std::chrono::milliseconds(200);
   // Each stage of a test takes one token. A node saves up to `max_token_count`.
@@ -40,7 +44,7 @@ struct LinkTunables {
     const Duration min_duration =
         std::min({ping_timeout, poll_interval, late_receive_time, late_send_time, screening_time,
                   measurement_time, token_interval, retest_interval, helper_refresh_interval,
-                  evidence_lifetime});
+                  evidence_lifetime, test_delay});
     if (min_duration > Duration::zero() && degraded_rate_share > 0 &&
         degraded_rate_share <= healthy_rate_share && healthy_rate_share < 1 &&
         max_reference_bytes_per_second > 0 && max_token_count >= 2 && recovery_test_count > 0 &&

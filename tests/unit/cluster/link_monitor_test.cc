@@ -311,6 +311,30 @@ TEST(LinkMonitorTest, TestsOfAHealthyLinkTakeASmallShareOfIt) {
   EXPECT_LT(test.GetNode(test.consumer).transfers.received_bytes, kHealthyLinkRate * 100 / 50);
 }
 
+TEST(LinkMonitorTest, RecurringSlowPeriodsStartFewTestsAndHideNoFault) {
+  ForEachSeed(4, [](uint64_t seed) {
+    MonitoredSpace test(seed);
+    const auto run_slow_periods = [&](int count) {
+      for (int index = 0; index < count; ++index) {
+        for (const uint64_t rate : {kHealthyLinkRate / 40, kHealthyLinkRate}) {
+          for (const NodeId producer : test.producers)
+            test.network().SetPathRate(producer, test.consumer, rate);
+          test.loop().RunFor(2500ms);
+        }
+      }
+      return test.GetNode(test.consumer).transfers.received_bytes.load();
+    };
+    const uint64_t padding_bytes = run_slow_periods(3);
+    EXPECT_GT(padding_bytes, 0U);
+    EXPECT_EQ(run_slow_periods(16), padding_bytes);
+
+    const bool has_delay_expired = seed % 2 == 0;
+    if (has_delay_expired) test.loop().RunFor(60s);
+    test.network().SetLinkRate(test.consumer, kHealthyLinkRate / 10);
+    EXPECT_TRUE(test.RunUntilState(test.consumer, true, has_delay_expired ? 1s : 4s));
+  });
+}
+
 TEST(LinkMonitorTest, AtMostAFifthOfTheNodesIsDegraded) {
   MonitoredSpace test(1);
   for (const NodeId node : test.ListNodes({test.consumer}))
