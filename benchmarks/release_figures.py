@@ -46,9 +46,12 @@ def put_small_objects(space_path: Path, node: str, writer_index: int) -> tuple[f
     payloads = [os.urandom(1024) for _ in range(PUTS_PER_WRITER)]
     with rostrum.connect(space_path, node) as client:
         start_time = time.monotonic()
-        for index, payload in enumerate(payloads):
+        futures = [
             client.put_async(names[index % len(names)], payload)
-        client.flush()
+            for index, payload in enumerate(payloads)
+        ]
+        for future in futures:
+            future.result()
         end_time = time.monotonic()
         for index in range(PUTS_PER_WRITER - len(names), PUTS_PER_WRITER):
             assert bytes(client.get(names[index % len(names)]).data) == payloads[index]
