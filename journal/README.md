@@ -150,6 +150,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [What the changes of 0.4 gain together on one machine](levelling-on-one-machine.md)
 - [Where the time goes on 50 machines](time-on-50-machines.md)
 - [What timing every operation found](every-operation.md)
+- [The time of each operation](operation-times.md)
+- [The first version, 0.3 and 0.4 beside other systems](comparison-of-releases.md)
 - [The campaign at a thousand nodes](campaign-on-one-machine.md)
 - [The campaign on separate machines](separate-machines.md)
 - [What the safety work of 0.2 costs](cost-of-safety.md)

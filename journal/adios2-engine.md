@@ -64,3 +64,16 @@ cost polling MPI ranks more than it costs the nodes.
 
 A small step blocks the writer longer than with SST, because `EndStep` waits for the replica and the directory's commit. `AsyncWrite` removes that wait. It is off by default, because a program that
 writes a checkpoint after `EndStep` takes the step for saved. The engine copies a deferred block of 4 MiB or more only once, into the node's memory, also if it has ghost cells.
+
+## Runs beside SST on a busy machine
+
+`benchmarks/adios2_field.py`: one C++ program sends a field from 24 writers' cubes to 8 readers, through the engine on 4 nodes and through SST, with ADIOS2 2.12.1 on loopback. These are the medians of three alternating
+runs, in milliseconds from the first `BeginStep`. **The VM had a load average near 200 on 32 cores, which may cost SST's polling ranks more.**
+
+| Case | Engine, replicated | SST |
+| --- | --- | --- |
+| 1.94 GB to slabs, until read | 288, 256, 232 | 1,080, 944, 810 |
+| The same, time for which the writers block | 143, 134, 123 | 500, 546, 457 |
+| To pencils (`--boxes pencils`), until read | 277, 410, 491 | 837, 936, 2,334 |
+| 111 kB (`--length 24`), until read | 35, 33, 32 | 49, 51, 49 |
+| The same, time for which the writers block | **14, 13, 14** | 2, 3, 3 |

@@ -105,3 +105,24 @@ The target is 85%. In the first row the smallest batch is a seventh of a node's 
 ## Not built
 
 Nothing has been measured on separate hosts, or on a real network filesystem.
+
+## Runs with a million objects, and on rate-limited links
+
+A million small objects, on a 32-core VM with one disk, at load averages from 90 to 260. The target is 15 s each.
+
+| Command | Operation | Seconds |
+| --- | --- | --- |
+| `benchmarks/checkpoints.py`, 8 nodes | Checkpoint | 14.9; 9.6 on an idle VM |
+| | Restore | **51**; **18.3** on an idle VM |
+| `benchmarks/resume_small_objects.py`, 3 nodes | From `up` until all are protected | **16.5**, **17.0** |
+| `benchmarks/repair_small_objects.py`, 6 nodes (no target) | Repair after one node's death; drain of another | 3.0, 3.6; 8.3, 9.3 |
+
+`benchmarks/checkpoint_links.py` emulates a network filesystem behind rate-limited links, on that VM at load averages from 100 to 340. The targets are 85% of the sum of the links, and hand-offs within 1.25 times.
+
+| Options | Share of the links | Hand-offs meanwhile |
+| --- | --- | --- |
+| `--link-rate 2000000 --objects 20`, 4 nodes | 88 to 91% | **Up to 6.7** (2 MB) |
+| The same, 16 nodes; 64 nodes | **78 to 80%; 68 to 70%** | **Up to 6.2; 7.4** |
+| `--link-rate 100000000 --size 10000000 --objects 50 --hand-off-size 100000000` | **67 to 73%** | 1.08, 1.11 |
+
+A hand-off waits for the up to 16 MiB that a node's workers have in flight, so small objects on slow links miss the target.

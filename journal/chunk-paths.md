@@ -5,7 +5,7 @@
 for bursts whose limit is 0.8 s. Failover, slots and priorities also lived inside the TCP class, so the simulator ran none of them.
 
 Figures are from a shared 32-core AMD EPYC VM at load averages from 20 to 150. `docs/transfers.md` has the rules, and
-`docs/performance.md` the final figures. Commit 66f9ddb is the last release with `TrafficGate`, `FetchSlots`, `SendSlots`,
+[the last section](#runs-with-fixed-pairs) the final figures. Commit 66f9ddb is the last release with `TrafficGate`, `FetchSlots`, `SendSlots`,
 `OverdueSlots`, `ReceiveWindow` and `SerialSendOrder`.
 
 ## Where the policy runs
@@ -111,3 +111,21 @@ With cut paths, a producer's get of a small model took 2.1 s: the version had re
 
 Later runs, two at a time at load averages from 105 to 370, were worse: 5 of 11 with slow paths were within 1.2 s (the others 1.23 to 6.0 s), and 5 of 11 with cut paths (1.21 to 6.3 s). They were not traced,
 and the old code did not run beside them. Neither case has run on an idle machine since these changes, so the manual keeps its earlier figures.
+
+## Runs with fixed pairs
+
+`benchmarks/fixed_pairs.py`: two consumers each receive four 10 MB objects a second on 50 MB/s links, so a burst needs 0.8 s, and
+no name can move. A shared 32-core AMD EPYC VM, at load averages from 40 to 250. The target is 1.2 s.
+[Transfers](../docs/transfers.md) describes the mechanism.
+
+| Paths of each consumer | Worst first burst | Worst later burst | Release 0.3 (one run) |
+| --- | --- | --- | --- |
+| All even, 2.5 MB objects | | 0.89, 0.90 s, at 1.01 bytes per byte | 0.82 s |
+| One 20 and one 5 times slower (`--slowdowns 20 5`); 2.5 MB twice, and 10 MB | | 0.95, 1.17, 0.93 s | 4.5 s, and 3 s more per burst |
+| One cut (`--slowdowns inf`); 2.5 and 10 MB | 0.99, 0.98 s | At most 0.84 s | 1.83 s |
+
+With `--consumers 6 --size 2800000 --load 0.9 --model-size 25000000`, 24 producers read a model beside their snapshots. Their links'
+spare rate allows 2.59 s, and the target is 1.5 times that. In one run, the slowest read took 1.16 times that, and the hand-offs beside it 1.34 s, against a limit of 0.9.
+One consumer that is offered twice its link's rate receives 98% of that rate.
+
+`benchmarks/several_adapters.py`: four links of 50 MB/s carry 3.89 times the rate of one with 100 MB objects, and **3.39** times with 10 MB (target: 3.5; one run each).

@@ -8,7 +8,7 @@ machine with 32 AMD EPYC cores. The fixes were measured together, not one by one
 | `handoff --size 300MB`, p50 in ms | 26.6, 28.3, 27.0 | 27.1, 25.8, 27.3 |
 | `handoff --size 4KiB`, p50 in ms | 2.04, 1.91, 1.93 | 2.14, 1.82, 2.05 |
 | `put-rate --duration 3s`, puts per second | 74,800, 77,500, 88,100 | 87,600, 87,300, 85,300 |
-| The [campaign with a silent node](../docs/performance.md#the-campaign), ms above the steady-state worst | 97, 8, 32 | 36, 25, 14 |
+| The [campaign with a silent node](failure-pause.md#runs-of-the-campaign), ms above the steady-state worst | 97, 8, 32 | 36, 25, 14 |
 | The same with `--fault-phase delivery` | 101, 130, 92 | 85, 137, 119 |
 
 The ranges overlap in every row. Not measured: Python and PyTorch, lineage puts, full spaces, and separate machines.

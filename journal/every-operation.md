@@ -64,7 +64,7 @@ puts run at the disk's rate.
 
 ## Gaps that remain
 
-On the idle Zen 3 of [the current table](../docs/performance.md#operations):
+On the idle Zen 3 of [the table of all operations](operation-times.md):
 
 - From 300 MB, a transposed matrix still takes 1.5 to 2.5 times a plain put, and the cube 2.2 to 2.7 times. Their stores
   go through the cache, and the checksum is a second pass. Storing tiles with the fused kernel would need a running

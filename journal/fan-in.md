@@ -164,3 +164,49 @@ The disk probe shifted the simulator's random numbers, and the test with two ten
 I first blamed the backoff from slow sources. A trace showed that the fast relays had stopped supplying pieces, and that
 the reader then waited four of its own long piece times before each request to a holder. It now waits only
 the silence timeout if every known reader has said that it has no needed piece: 10.9 to 11.5, with the fast readers unchanged.
+
+## Runs of the fan-in benchmark
+
+These runs preceded the data path of 0.4.
+
+`rostrum bench fan-in` with default settings and the options shown. T is the object's size divided by the link rate:
+200 MB at 25 MB/s, or 8 s. Each figure is one run. [Many readers of one object](../docs/fan-in.md) describes the mechanism.
+
+300 readers, on a 32-core AMD EPYC VM that ran nothing else:
+
+| Options besides `--readers 300` | Slowest read | Target | Most copies from a holder (target: 2) |
+| --- | --- | --- | --- |
+| None | 1.42 T | 1.5 T | 1.02 |
+| `--slow-percent 5` | 1.47 T | 1.75 T | 1.11 |
+| `--frozen-percent 5` | 1.34 T | 2 T + 1 s | 1.00 |
+| `--stalled-percent 10` | 1.45 T | | 1.03 |
+| None, overloaded: on 10 of the cores | 2.36 T | | 1.09 |
+| None, overloaded: on another VM, at a load average over 300 | 1.80 T | | 1.02 |
+
+The nodes use 3.3 CPU-seconds per delivered GB. Plain TCP through the same emulated links (`shaped_tcp_benchmark`)
+takes 1.03 T and 2.1 CPU-seconds per GB, so the first row needs most of the machine.
+
+Fewer readers, with three to seven cases running side by side on 16 cores of a shared VM of that kind:
+
+| Options | Slowest read | Target | Most copies from a holder |
+| --- | --- | --- | --- |
+| `--readers 1` | 1.01, 1.01, 1.01 T | 1.1 T | 0.52 |
+| `--readers 16` | 1.09, 1.08, 1.09 T | 1.5 T | 1.00 |
+| `--readers 64` | 1.32, 1.29 T | 1.5 T | 1.04 |
+| `--readers 64 --slow-percent 5` | 1.31, 1.27 T | 1.75 T | 1.02 |
+| `--readers 64 --frozen-percent 5` | 1.32, 1.27 T | 2 T + 1 s | 1.02 |
+| `--readers-per-node 16` (each node receives 1.00 copies) | 1.14, 1.15, 1.15 T | | 0.97 |
+| `--subscribe` | 1.10, 1.10, 1.09 T | | 0.97 |
+| `--arrival-spread 5s` | 1.16, 1.25, 1.17 T | | 1.18 |
+| `--from-disk` | 1.11, 1.09, 1.11 T | | 1.04 |
+| `--supersede` | 1.09, 1.09, 1.10 T | | 0.96 |
+
+| Other work | Options | Loaded / alone | Target |
+| --- | --- | --- | --- |
+| 15 MB hand-off, p99 (0.61 s alone; the idle VM) | `--readers 64 --campaign-pairs 12` | 1.32, 1.29, 1.29 | 1.5 |
+| 1 KiB put, p50 / p99 | `--size 8MB --pollers 600` (waiting) | 1.02 / 0.96 | no slowdown |
+| 1 KiB put, p50 / p99 | The same with `--poll-interval 100ms` | 1.02 / 1.13, 1.05 / 1.29 | no slowdown |
+| The same put in an unrelated space, during those two runs | `--pollers 1` instead | 1.04 / 0.94, 1.05 / 1.19 | |
+
+The last row is a control. At p50, 6,000 polls a second slow their own shard no more than anything else on the machine.
+At p99, a cost of 10 to 20% remains possible. Nodes that also run the campaign receive the broadcast after 1.8 T.

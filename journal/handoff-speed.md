@@ -139,3 +139,56 @@ A second run, with two spaces for most variants. Its builds of 0.4 also checksum
 So from Python, 300 MB was still 5% slower than in 0.3. In the same run, `bench handoff` took 26.7 ms against 31.2 before and 27.7 in 0.3, and was no slower than 0.3 in any of five pairs.
 Its medians, in the same order, were 5.98, 6.47 and 6.11 ms for 30 MB; 2.25, 2.37 and 2.36 for 1 MB; and 1.40, 1.56 and 1.29 for 4 KiB, whose runs range from 1.1 to 1.7.
 The twelve connections buy 4% of the time with 7% more CPU time. From Python, 4 KiB gained nothing: it makes 3% more sends and 4% more waits than in 0.3, idle traffic included, and their source was not found.
+
+## Runs beside other systems, before 0.4
+
+These runs used an otherwise idle virtual machine with 32 AMD EPYC
+cores (Zen 3), 125 GB of RAM and Linux 6.18, over loopback TCP.
+
+A hand-off runs from the start of a Python `put` of a NumPy array until a `copy=False` subscriber on
+another node holds it. Rostrum has default settings: two replicas, a synced directory commit and
+end-to-end verification. Of the peers, only Valkey has a second copy, and none verifies end to end.
+
+| System | 4 KiB, ms | 1 MB, ms | 30 MB, ms | 300 MB, ms | 8 aligned 300 MB puts, p99, ms | 8 saturated pairs, GB/s | CPU-s/GB, one 300 MB pair | CPU-s/GB, paced | CPU-s/GB, saturated |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| **Rostrum** | 0.911 | 1.88 | 5.9 | 24.7 | 129 | 21.6 | 0.698 | 1.31 | 1.24 |
+| ADIOS2 SST | 0.348 | 0.805 | 13.6 | 111 | 398 | 8.74 | 0.482 | 0.843 | 1.16 |
+| Mooncake Store | 1.39 | 2.12 | 18.6 | 141 | 483 | 12.1 | 1.29 | - | 1.84 |
+| Ray | 4.11 | 4.78 | 24.8 | 184 | 532 | 4.74 | 1.82 | - | 4.71 |
+| Valkey with a replica | 0.578 | 2.16 | 39.5 | 506 | 883 | 3.31 | 3.05 | - | 5.57 |
+| Synced local files | 0.573 | 1.99 | 29 | 206 | - | 1.94 | 0.462 | - | 0.681 |
+| Raw TCP | 0.0463 | 0.269 | 4.34 | 24.4 | 154 | 21.4 | 0.618 | - | 0.951 |
+
+Each figure is the median of three alternating rounds (`docs/figures/handoff.json` of 66f9ddb has all
+of them), and a dash was not measured. Ray's figures, and those of Valkey and the files with 8 pairs, are
+from another run on the same type of machine; Ray's p99 has two rounds, and the files' rate one.
+"Paced" is six aligned 300 MB puts every 5 s, idle time
+included. Raw TCP sends from array to array on up to 8 connections per pair.
+
+| Against the fastest peer | Target | This machine | A shared 32-core Zen 5, three rounds |
+| --- | --- | --- | --- |
+| 300 MB | 3x | 4.5x (3.6 to 4.8 by round) | 7.2x (19.8 against 143 ms) |
+| 30 MB | 2x | 2.3x (2.2 to 2.4 by round) | |
+| 8 aligned puts, p99 | 2x | 3.1x | |
+| 8 saturated pairs | 2x | **1.8x** | **1.8x** (27.4 against 14.9 GB/s) |
+| CPU-s/GB, paced | Below SST's | **1.31 against 0.84** | 0.71 (0.69 to 0.75) against 0.76 (0.74 to 0.90) |
+| CPU-s/GB, one pair | | 0.70 against 0.48 | 0.67 against 0.65 |
+
+Bold figures miss their target.
+
+- **Large objects are limited by memory bandwidth.** Each byte crosses the memory bus five times, and
+  this machine moves about 95 GB/s. Raw TCP stops at the same rate. In a burst, the time that threads
+  wait for memory counts as CPU time. The Zen 5 has twice the bandwidth.
+- **Fewer threads use less CPU time.** With `--threads 4` and `ROSTRUM_CLIENT_THREADS=1`, the paced case
+  takes 0.78 CPU-s/GB (0.78 to 0.87), and its hand-off 144 ms instead of 94. SST takes 219 ms.
+- **Small objects are limited by one log sync (0.2 ms) and about a dozen thread wakeups.** Rostrum
+  takes 1.6 times Valkey's time at 4 KiB (1.4 to 1.7 by round; the target of 1.5 is **missed**), and 0.87 times
+  at 1 MB (0.79 to 0.95).
+- **On a 10 Gbit/s link** (`--link-rate 10gbit`), 300 MB takes 245 ms, which is 1.02 times size over
+  rate. SST takes 285 ms.
+- **In a small arena**, with room for five objects per node, `rostrum bench handoff --pairs 8 --nodes 16 --saturated
+  --periods 16` reaches 8.4 to 12.2 GB/s with a p99 of 0.54 to 1.1 s, against 12.0 to 12.9 GB/s and 0.74 s with
+  `--ram 5GB`. That benchmark also generates and compares every byte.
+- **A rank that is bound to one core** copies with one thread. With one thread, 300 MB takes 34 ms.
+- **A memory-bound kernel** on all 32 cores slows by 1.3% (0.0% to 1.6%) beside both ends of
+  180 MB/s of hand-offs (`python benchmarks/interference.py`).

@@ -55,3 +55,16 @@ import.
 An archive is one file, because a million small files are what a parallel filesystem does worst. For
 1.8 GB in six objects on a local disk, three exports took 1.9 to 3.7 s including the sync, and three
 imports 1.4 to 2.1 s.
+
+## Runs of each language
+
+`python benchmarks/languages/compare.py` times the put of a 30 MB three-dimensional array until a
+subscriber on another node holds a verified view. Each of 20 alternating rounds gives the median of 30
+hand-offs. Hardware: loopback, on 16 cores of a shared 32-core AMD EPYC VM.
+
+| Client | Median round | Worst round | Median ratio to C++ in the same round |
+| --- | --- | --- | --- |
+| C++ | 5.34 ms | 6.73 ms | 1 |
+| C | 5.42 ms | 6.12 ms | 0.994 |
+| Fortran | 5.45 ms | 6.23 ms | 0.997 |
+| C++, transposing a column-major array | 8.98 ms | 9.69 ms | 1.62 |

@@ -55,3 +55,13 @@ exceptions passing between them.
 - An unoptimized build crashed on the README's example, while the optimized one passed every test.
   Two modules defined `rostrum::Backlog`, and the linker merged their destructors wherever they were
   not inlined. The linter now rejects duplicate type names, and found a second pair at once.
+
+## Runs with a frozen space directory
+
+`benchmarks/frozen_space_directory.py` hands off 1 MB objects among 12 nodes, freezes the space directory's filesystem
+for 60 s and kills a shard's leader. Three alternating runs of each release, on 32 cores with a load average of 90 to 130:
+
+| Slowest hand-off of each run | Steady state | Frozen | Target |
+| --- | --- | --- | --- |
+| This release | 56, 34, 27 ms | 142, 143, 180 ms | Steady state + 1 s |
+| 0.1.0 | 24, 18, 22 ms | 59.8, 59.8, 59.9 s | |

@@ -4,7 +4,7 @@
 d640a50 and of the policies of 0.3 with the same benchmark. The host withheld the virtual CPUs for 2 to 25 s of the old runs and for 20 to 121 s of the new ones,
 so the comparison is biased against the new code by an unknown amount. Fourteen spaces at once also disturb one another. The entries on
 [chunk paths](chunk-paths.md), the [assigner](group-assigner.md) and [hedging](put-hedging.md) have what each gains by itself. The figures of the new code's
-uneven cases are in [the manual](../docs/performance.md#uneven-networks-and-slow-parts).
+uneven cases are [below](#runs-of-the-uneven-cases).
 
 | Worst hand-off of bursts 6 to 16, in seconds | Limit | 0.3 |
 | --- | ---: | --- |
@@ -90,3 +90,43 @@ Five alternating runs of 9c1f9fce and of the later code on an idle machine; the 
 | Two zones | 1.37 to 6.52 | 1.71 to 5.37 |
 
 The lossy link and the first burst over slow paths may have become worse. Neither was traced.
+
+## Runs of the uneven cases
+
+`benchmarks/uneven_campaigns.py --jobs 7`: five runs on a 32-core AMD EPYC VM that ran up to seven of these spaces at once, and nothing else. 24 producers put 2.5 MB a second each for
+6 consumers whose links are 80% busy. In the last three rows, 60 producers have 20 members that are 84% busy. Faults come at the seventh of 16 bursts.
+The [limit](../docs/benchmarks.md#where-the-time-goes) is that of the best assignment, and bold figures miss their target.
+
+| Case | Limit, s | Target, s | Worst hand-off from burst 6, s | Network bytes per byte | `status` names it after, s |
+| --- | ---: | ---: | --- | --- | --- |
+| Even links | 0.80 | | 0.81 to 0.83 | 1.01 to 1.02 | |
+| Links from 0.5x to 1.5x | 0.89 | 1.33 | 0.91 to 1.15 | 1.02 to 1.06 | |
+| Two zones, at 90% | 0.90 | 1.35 | **3.17, 5.37, 3.45, 1.71, 3.55** | 1.08 to 1.33 | |
+| 15% of the paths 5 to 20 times slower | 0.80 | 1.2 | 0.87, 1.13, **1.24**, 0.89, 1.16 | 1.14 to 1.17 | |
+| 5% of the paths cut | 0.80 | 1.2 | 0.81 to 0.82 | 1.02 to 1.12 | |
+| A consumer's link 10 times slower | 1.00 | 2.0 | 1.18 to 1.74 | 1.05 to 1.07 | 0.9 to 1.2 |
+| It loses 15% of the packets | 0.80 | 2.0 | 1.68, **3.64, 2.25**, 1.42, 1.35 | 1.04 to 1.08 | 1.0 to 2.0 |
+| It passes only small packets | 0.80 | 2.0 | 1.23 to 1.43 | 1.03 to 1.05 | 0.9 |
+| A consumer is cut from a leader | 0.80 | 2.0 | 0.81 to 0.82 | 1.01 to 1.02 | 1.9 |
+| Its node runs a tenth of the time | 0.80 | 2.0 | 1.25 to 1.51 | 1.01 to 1.02 | 0.9 to 2.0 |
+| A frozen member | 1.00 | 2.0 | 1.25 to 1.81 | 1.03 to 1.04 | 3.0 to 3.1 |
+| A member is killed | 0.84 | 1.26 | 0.89 to 0.90 | 1.07 to 1.11 | |
+| A member leaves | 0.84 | 1.26 | 0.89 to 0.90 | 1.06 to 1.12 | |
+| A member is 40% slower | 0.78 | 1.17 | 0.89 to 0.90 | 1.01 to 1.09 | 3.7 |
+
+The target of 2.0 s is a steady worst of 0.8 s, plus 1 s and one resend. On even links, the first burst's last hand-off took 0.81 to 0.83 s, and 0 to 2 of its 24 snapshots took a second transfer. With slow paths it took 0.9 to 3.1 s.
+On a host with far more runnable threads than cores, every case can take several times as long.
+
+## Runs on loopback beside release 0.3
+
+`rostrum bench handoff --nodes 3 --size SIZE`, with periods of 10, 10, 30 and 200 ms. Cells are the median and range of five alternating runs.
+
+| Size | 0.3: p50, ms | This release | 0.3: CPU-s/GB | This release |
+| --- | --- | --- | ---: | ---: |
+| 4 KiB | 1.29 (1.10 to 1.56) | **1.40** (1.11 to 1.55) | 788 | 874 |
+| 1 MB | 2.36 (2.03 to 2.69) | 2.25 (2.04 to 2.50) | 4.73 | 4.78 |
+| 30 MB | 6.11 (6.01 to 6.65) | 5.98 (5.65 to 6.11) | 0.99 | 1.16 |
+| 300 MB | 27.7 (26.3 to 31.9) | 26.7 (25.5 to 30.3) | 0.73 | 0.82 |
+
+From Python, 300 MB takes 5% longer than with 0.3. On a link of 2 Gbit/s, the time is equal and the CPU time [a third higher](cpu-per-byte.md#on-a-link-that-limits-the-transfer).
+Beside SST, this release takes **3.4** times as long at 4 KiB and **2.6** times at 1 MB (targets: 2.5 and 1.3; [why](small-object-latency.md#beside-sst-in-04)), and **1.36** CPU-s/GB paced, against 0.91.

@@ -38,7 +38,7 @@ data, at the end of every normal run. `close` keeps serving until no version rel
 
 ## Measurement
 
-The figures are in [performance.md](../docs/performance.md#lineage). The first run read the newest of six
+The figures are [below](#runs-of-the-example). The first run read the newest of six
 lost outputs 1.9 s after the holder was declared dead, with a recipe of 0.2 s. The guess was that the reader
 was stuck in a fetch from the frozen holder. Skipping that fetch changed nothing (2.0 s) and was removed.
 Timestamps in the recipe showed the cause: two workers ran six jobs, oldest first, and the first began 1 ms
@@ -87,3 +87,18 @@ Three runs of the example after that change read the last version after 6.23, 5.
 regression. Three more runs with timestamps in the recipe gave 4.79, 6.15 and 4.75 s. Each had exactly six executions. The
 first began within 30 ms of the declaration, and each further one within 0.1 s of its worker's last. In the slow run, the
 recipe itself took up to 1.26 s instead of 0.2 s, at a load average above 60.
+
+## Runs of the example
+
+`examples/lineage/distance_matrices.py`: a 64 MB distance matrix of 48 kB of positions, on loopback. Three runs on 16
+cores of a busy 32-core AMD EPYC VM, each the median of five alternating puts.
+
+| | Replicas | Lineage |
+| --- | --- | --- |
+| Put | 9.6, 10.0, 7.5 ms | 7.6, 7.1, 7.5 ms |
+| Network bytes | 64 MB | None |
+| RAM | 128 MB | 64 MB |
+| Readable after the holder freezes | 0.00, 0.03, 0.03 s | 4.91, 4.89, 4.87 s for the first of six versions, and 6.23, 5.31, 5.79 s for the last, with two workers |
+
+The target for recovery is detection, the recipe's run time and 1 s: 5.2, 5.4 and 5.2 s in these runs. The first
+version meets it. The last **misses it in two runs**, because six versions share two workers.

@@ -17,3 +17,30 @@ once, and each delta from three neighbors. That is linear per node, and did not 
 has one entry per node. The total stays quadratic, because every node needs every entry. The simulator cannot hold the restart of 10,000 nodes, each with its own map.
 
 Refuted suspicions no longer cost a scan per merge. They still travel in a sync, about 25 bytes per node that was ever suspected: without them, an observer would report in a round that the others ignore.
+
+## Simulated runs with 2,000 and 10,000 nodes
+
+`build/release/bin/simulated_scale_benchmark --nodes N` runs whole nodes in the
+[simulator](../docs/simulation.md), in racks of 40 with default settings. The rack of the controller's leader
+then fails silently. **These figures are simulated**, from one seed each. They include network delays
+and timers, but no processing time, and the objects are too small to take time to copy. Rates count
+messages sent and received in a node's busiest second.
+
+| | 2,000 nodes, 16 shards | 10,000 nodes, 32 shards |
+| --- | --- | --- |
+| Idle: busiest node; median node | 144; 64 | 144; 64 |
+| Five puts on every node at once: busiest; median | 4,418; 104 | 11,169; 104 |
+| During the rack failure: busiest; median | 562; 120 | 405; 124 |
+| Every node suspects the whole rack | 0.46 s | 0.45 s |
+| Every node knows the new leaders | 0.39 s | 0.46 s |
+| Every map lists the rack as dead | 4.00 s | 3.98 s |
+| Every version is protected again | 4.01 s | 4.00 s |
+
+`build/release/bin/membership_benchmark` gives the CPU time of the longest loop step that a membership change causes, also **simulated**, as the median of nine.
+
+| | 2,000 nodes | 10,000 nodes |
+| --- | --- | --- |
+| On any node: one node rejoins; a tenth of the nodes | 0.7; 0.8 ms | 4.2; 5.1 ms |
+| On the controller's leader: a voter dies; a tenth of the nodes rejoins | 0.5; 0.6 ms | 3.8; 6.6 ms |
+
+When every node restarts, each receives 4 to 6 times the encoded map, from 250 to 2,000 nodes.

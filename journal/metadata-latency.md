@@ -129,3 +129,47 @@ arena at start. `--max-copies` now sets that limit directly. With the [smaller r
 peaked at 30 GB: by these rates about 15 GB for 20 million copies, 9 GB for five directory replicas and 4 GB of arenas.
 The 730 bytes were not reduced. The two hash tables with an entry per copy were partitioned, so that neither rehashes
 five million entries in one call; that gain was not measured.
+
+## Runs of the metadata benchmark
+
+`rostrum bench metadata --versions N` runs five nodes and four shards on one disk. Latencies are the p99 relative to an
+almost empty space in the same run, where they were 2.0 to 2.3 ms (put) and 1.3 to 1.4 ms (get). The runs with a
+million versions had an otherwise idle 32-core AMD EPYC VM. The run with 10 million had 16 cores of a VM whose disk
+other jobs saturated, so it has no put ratios, and its slower gets hide short pauses.
+
+| | Target | 1 million, three runs | 10 million, one run |
+| --- | --- | --- | --- |
+| Steady state: put | 1.25 | 1.12, 1.17, 1.06 | |
+| Steady state: get | 1.25 | 1.12, 1.03, 1.20 | 1.16 |
+| During a snapshot: put | 1.25, **missed** | **1.66, 1.73, 1.56** | |
+| During a snapshot: get | 1.25 | **1.29**, 1.11, 1.21 | 1.18 |
+| While voters are added: put | 1.25, **missed** | **17.3, 1.68, 2.39** | |
+| While voters are added: get | 1.25, **missed** | **14.5, 1.71, 2.47** | **1.37** |
+| Slowest call while voters are added | | 83, 17, 66 ms | 11 ms (get) |
+| Time to add two voters to every shard | | 6.6, 6.6, 6.7 s | 57 s |
+| Resident bytes per version of one replica, Raft log included | 300 | 227, 233, 244 | 187 |
+| The same in separate runs with one version per name (`--names N`) | 300, **missed** | **319, 355, 334** | |
+| Slowest `status` | 1 s | 80, 7, 21 ms | 26 ms |
+
+The pauses while voters are added [have no known cause](metadata-latency.md#what-remains).
+Memory is read just after the fill, when a replica still has nearly every put's id for deduplication, at about
+50 bytes each. One run with 2.5 million names, put over 134 s, had 272 bytes per version.
+
+`benchmarks/many_objects.py --nodes 5 --racks 5 --count 2500000` alternates between an empty space and one with that many names, both with default settings. In one run at a load average near 150,
+the median and the p99 were 1.08 and 1.01 times as long for puts, and 1.10 and 1.15 for gets. [Ten million](ten-million-objects.md) have their own entry.
+
+`shard_state_benchmark capacity` drives one shard's state machine. These are the ranges of three runs on the busy VM.
+
+| | 2.5 million versions, `--nodes 8` | A million names with one version each |
+| --- | --- | --- |
+| Heap bytes per version, each with a sequence and a step of its own (one run) | 283 | **852** |
+| With `--no-sequences`; `--no-steps`; both | | 340; 308; 277 |
+| Encoding and applying a commit | 4.9 to 5.4 µs | 5.5 to 8.4 µs |
+| Longest step of a node's failure | 0.3 to 0.6 ms | 17 to 26 ms |
+| Of a new subscription | 3.5 to 5.6 ms | 1.8 to 2.4 ms |
+| Of `update_stream` | 1.1 to 3.5 ms | 0.4 to 0.6 ms |
+| Of `retire_after_step`, for a tenth of the versions | 5.4 to 8.2 ms | 3.7 to 10 ms |
+| Of `delete_stream` | 8.3 to 12 ms | 1.7 to 9.0 ms |
+
+`shard_state_benchmark week` runs 150 million put, acknowledge and retire cycles with 90 node failures through one
+shard's state machine. In one run, the heap was 20.2 MB after 15 million cycles and 20.3 MB after 150 million.

@@ -48,3 +48,13 @@ add 30 MB, including their queues. Beyond 4,096 names, an event costs the decodi
 One test applies the same random commands to a shard that reclaims and one that does not, and compares every answer. A
 temporary build that reclaimed every idle name at once, and compared the voters' checksums every 300 ms, found no
 divergence in 81 simulator seeds and 112 cluster, fault and upgrade tests.
+
+## The run with 145 million names
+
+`unique_names_benchmark $(seq 0 31)` puts, acknowledges and retires 145 million names such as
+`snapshot/step1200/rank17` through the state machines of 32 shards, with the default `shard_memory` of 1 GiB. One run:
+
+| | Per name | Fullest shard |
+| --- | --- | --- |
+| Counted against the budget | 16.1 bytes | 73 MB |
+| Allocated | 15.4 bytes | |

@@ -68,3 +68,15 @@ record to tell old records from new; I did not build it.
 A one-voter commit took 0.23 to 0.26 ms in the same runs, 1.1 to 1.6 times the bare sync. Five voters on
 one disk took 0.52 to 0.55 ms. The campaign needs 120 commits a second and a group delivered over
 170,000, so I stopped there.
+
+## Runs of the Raft benchmark
+
+`build/release/bin/raft_benchmark --voters N` commits 200-byte commands in one Raft group, over
+loopback TCP and with all logs on one disk. These are the ranges of three runs on 16 cores of a shared,
+busy 32-core AMD EPYC VM. A bare `fdatasync` took a median of 0.19 ms.
+
+| Voters | Concurrent proposals | Commits per second | Median | 99th percentile |
+| --- | --- | --- | --- | --- |
+| 5 | 1 | 1,200 to 1,400 | 0.69 to 0.81 ms | 1.5 to 2.2 ms |
+| 5 | 64 | 51,000 to 65,000 | 0.83 to 1.1 ms | 3.2 to 3.9 ms |
+| 5 | 4,096 | 235,000 to 378,000 | 10 to 16 ms | 23 to 35 ms |

@@ -67,3 +67,28 @@ The worst hand-off of both runs that reached 1.1 s had its producer and its cons
 needs a replica elsewhere, and the consumer fetches only after the commit, through a link that its other two snapshots
 have filled. It took up to 1.27 s after the repair, too. A group prefers a member in another rack, but the last name
 to be assigned has no choice, and nothing swaps two names. Next we would let such a consumer fetch before the commit.
+
+## Runs of a rack's repair
+
+`rostrum bench repair`: one of 10 racks fails silently, with 100 nodes on 2.5 MB/s links and 600 MB to repair.
+Three runs, one at a time, on 16 cores of a busy, shared 32-core AMD EPYC VM. Nothing was lost or refused, and every
+snapshot was delivered.
+
+| | Measured | Target |
+| --- | --- | --- |
+| Detection | 4.21, 4.24, 4.10 s | |
+| Repair after that | 4.85, 5.03, 4.24 s | 5.46, 5.40, 5.32 s, twice the limit of all spare bandwidth |
+| Hand-off p50 during repair, relative to steady state | 1.06, 1.06, 1.05 | |
+| Hand-off p99 in steady state | 0.84, 0.84, 0.77 s | |
+| Hand-off p99 during repair (the worst of 30) | 0.90, 1.11, 0.83 s | |
+| The same, relative to steady state | 1.07, **1.32**, 1.09 | 1.25: **missed in one run** |
+
+The busiest source's link alone needs 3.6 to 4.1 s. The miss is one hand-off whose producer and consumer share a rack,
+so that it takes two transfers in sequence; the next worst of that run took 0.81 s.
+
+If two of ten targets are 20 times slower than the others, a repair for which the source's link needs 8 s takes 8.6 s
+in the median and at most 14.1 s (`SlowRepairTest`, 40 seeds in simulated time).
+
+With the producers' links saturated, repair took 23 s (one run of an earlier version, with `--nodes 20 --racks 5 --simulation-ranks 8
+--analysis-ranks 8 --training-ranks 1 --snapshot-size 8MB --period 3s --periods 20 --fault-period 2 --retained 3
+--ram 200MB`).

@@ -32,3 +32,19 @@ a hang.
 - The standby inherited the variables of its one-task step, and `mpirun` found no free slot. The
   example restores those of the job.
 - Open MPI 4.1 does not expand `-x 'ROSTRUM_*'`.
+
+## Runs of a stage's restart
+
+The time from the silent crash of a host to the first acknowledged put of the next run, including the
+start of the Python ranks. Slurm 22.05 has its default timeouts, and runs `campaign.sbatch` on four
+hosts that are namespaces of one 32-core machine. The build used `-O1`, and other work kept the load
+average above 60. Each cell is the range of 10 runs.
+
+| Launcher | A rank's host crashes | The batch host crashes, and the standby takes over |
+| --- | --- | --- |
+| `srun` | 5.5 to 6.3 s | 4.5 to 6.0 s |
+| `mpirun` | 6.0 to 6.7 s | 4.9 to 6.0 s |
+
+```sh
+.venv/bin/pytest --repeat=10 -s tests/cluster/test_run_under_slurm.py -k silent_crash
+```

@@ -85,3 +85,9 @@ of an empty stream took 12 to 22 ms.
 the caller's next put, and neither may its rollback. So the leader remembers the last revision that every shard has confirmed, and answers after a read barrier if that has the current run and rollback. Otherwise
 the callers wait for one synchronization together. With 16 shards on 8 nodes of a loaded machine, in three alternating runs, a call took 1.7 to 2.5 ms before and 0.10 to 0.14 ms after; eight threads made
 590 to 670 (1,500 at a lower load) and 15,400 to 19,800 calls per second.
+
+## The time of a search for a complete step
+
+`benchmarks/complete_step.py`: 600 Python processes call `find_complete_step` at once, over a million versions on 8
+nodes of one busy 32-core VM, built with `-O1`. In three rounds, the median call took 8 to 18 ms and the slowest 42 to 83 ms. The
+scheduler spread the starts of a round over 50 to 66 ms.

@@ -88,7 +88,7 @@ consecutive versions while it lasted, which discards prefetched copies. That is 
 
 These runs followed the backoff in [group assignment](group-assignment.md), fetching from every holder, and a
 larger share for overdue repair. We could not afford 1,000 machines again. 320 machines in 8 racks give a rack
-of 40, and about as many bytes to repair per survivor as 1.2 TB does on 2,000. `docs/performance.md` has the
+of 40, and about as many bytes to repair per survivor as 1.2 TB does on 2,000. `docs/performance.md` of 66f9ddb has the
 tables. The history checker found no violation in any of the five campaigns.
 
 **Throughput.** "Until the last delivery" measures one pair, so we added the bytes delivered during the 40 s in

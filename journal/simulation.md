@@ -140,6 +140,6 @@ tests in `tests/unit/raft` cover the classic Raft faults directly.
 
 ## 10,000 nodes
 
-The same whole nodes run at scale, unmodified; `docs/performance.md` has the results. Each keeps its own
+The same whole nodes run at scale, unmodified; [another entry](membership-at-10000-nodes.md) has the results. Each keeps its own
 map, so 1,000 nodes took 0.44 GB and 6 CPU-seconds, 2,000 took 1.4 GB and 20 s, and 10,000 took 37 GB and
 560 s. Sharing the maps would have needed a hook in product code, which one run did not justify.

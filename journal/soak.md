@@ -68,3 +68,11 @@ by at most 0.6 MB per node over a week's failures. I did not find out whether th
 
 A third run, after the executable had changed to jemalloc, confirms the allocator's part. The stable nodes used 53,
 55, 52, 51, 50, 60, 60 and 57 MB at the minutes of the first table, with the sixth voter again from minute 33.
+
+## The run of 45 minutes
+
+`benchmarks/soak.py` ran 876,486 put, acknowledge and retire cycles through 90 node failures in 45 minutes,
+on 16 nodes of a busy 32-core AMD EPYC VM, with no failed call and no false death. The four nodes that never failed used
+47 to 62 MB in total and 310 to 406 descriptors, and all disks held 67 to 103 MiB; all three leveled off.
+Latency p50 was 2 to 5 ms, except for nine minutes at a load average above 300, when it reached 148 ms.
+The slowest cycle took 1.1 s.

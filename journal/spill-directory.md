@@ -44,7 +44,7 @@ replacement, whose data stayed absent without a warning. The nodes that started 
 
 ## Results
 
-[The figures](../docs/performance.md#spill) meet the targets for refusals and the rate at 99% of the filesystem's limit, and for the p99 only with headroom.
+[The figures](spill-put-latency.md#runs-of-the-spill-benchmark) meet the targets for refusals and the rate at 99% of the filesystem's limit, and for the p99 only with headroom.
 
 ### The slow puts on a saturated filesystem
 

@@ -100,8 +100,8 @@ rostrum bench spill --nodes 6 --racks 3 --ram 32MB --disk-rate 10MB --simulation
   that it had freed, and not over 90%.
 
 That workload writes 60 MB/s of blocks and about 6 MB/s of logs to 60 MB/s of disks, so its puts must slow down
-once RAM is full. The target assumes that all disks together keep up, and the workload in
-docs/performance.md now has the default's proportions.
+once RAM is full. The target assumes that all disks together keep up, and the workload
+[below](#runs-of-the-spill-benchmark) has the default's proportions.
 
 ## Result
 
@@ -119,3 +119,67 @@ the lower read-back rate; the two columns are from different VMs, and other chan
 Without a rate limit, one Python client put 16 times the RAM of three nodes, in sizes from 1 byte to 80 MiB,
 while another read the oldest. The disk wrote 718, 651 and 800 MB/s and read 381, 343 and 430 MB/s at once.
 Just before each run, fio only wrote, at 1,347, 1,576 and 941 MB/s.
+
+## Runs of the spill benchmark
+
+`rostrum bench spill --fio` stalls training for 60 s on 12 nodes, each with a 192 MB arena, a 40 MB/s
+disk and a memory cgroup. Two nodes produce the backlog at 80 MB/s each, in 4 MB objects; it is 4.2
+times the space's RAM. These are three runs on a 32-core AMD EPYC VM that ran nothing else, on a shared host.
+The disks are cgroup limits on one virtual device, and fio ran before the first run.
+
+| | Target | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- | --- |
+| Put p50 before / during the stall | | 4.0 / 4.0 ms | 4.2 / 4.0 ms | 4.3 / 4.1 ms |
+| Put p99 before / during the stall | 1.2x | 6.0 / 6.4 ms (1.05x) | 6.3 / 10.1 ms (1.61x, missed) | 6.6 / 6.6 ms (1.00x) |
+| Puts refused | 0 | 0 | 0 | 0 |
+| Versions lost, corrupt or undelivered | 0 | 0 | 0 | 0 |
+| Spill, busiest disk (fio: 40.8 MB/s) | 85% | 37.7 MB/s (93%) | 37.5 MB/s (92%) | 37.7 MB/s (92%) |
+| Read-back, busiest disk | 85% | 40.0 MB/s (98%) | 40.0 MB/s (98%) | 39.9 MB/s (98%) |
+| Spill / read-back, all 12 disks | | 320 / 326 MB/s | 320 / 282 MB/s | 320 / 335 MB/s |
+| Time to drain | | 27 s | 34 s | 28 s |
+| Writes per replica | 1.1 | 1.00 | 0.99 | 0.99 |
+| Bytes written before the stall | 1% | 0.0% | 0.0% | 0.0% |
+
+In run 2, put p99 was 5.8 to 6.3 ms for the first 48 s of the stall. The virtual device's mean write time
+then rose from 0.24 to 2.8 ms at the same load, and every commit waits for a sync on that device.
+
+With 64 KiB objects, two nodes produce 13 MB/s each for 10 MB/s disks. The stall lasts 30 s, and its backlog
+is 4.1 times the RAM. The runs alternated with those above.
+
+```sh
+rostrum bench spill --fio --ram 16MB --disk-rate 10MB --simulation-ranks 2 --training-ranks 0 \
+    --snapshot-size 64KiB --size-spread 0 --period 5ms --warmup-periods 200 --periods 7600 \
+    --stall analysis --stall-period 1601 --stall-duration 30s
+```
+
+| 64 KiB objects | Target | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- | --- |
+| Put p99 before / during the stall | 1.2x | 2.3 / 3.0 ms (1.34x, missed) | 2.7 / 3.1 ms (1.16x) | 2.5 / 2.9 ms (1.16x) |
+| Puts refused; versions lost, corrupt or undelivered | 0 | 0 | 0 | 0 |
+| Spill, busiest disk (fio: 10.0 MB/s) | 50% | 7.7 MB/s (77%) | 6.0 MB/s (60%) | 9.5 MB/s (95%) |
+| Read-back, busiest disk | 50% | 9.4 MB/s (94%) | 9.3 MB/s (93%) | 9.4 MB/s (94%) |
+| Spill / read-back, all 12 disks | | 56 / 74 MB/s | 56 / 72 MB/s | 56 / 65 MB/s |
+| Writes per replica | 1.1 | 0.98 | 0.96 | 0.97 |
+
+One run with a 60 s stall and `--ram 32MB`, on 16 cores of a busy VM, gave 1.29x, 95% and 95%.
+
+A group of 6 members stalls for 60 s, and about half of the backlog fits on their nodes ([the command](stall-placement.md#the-group-undid-the-placement); one run each, on a busy VM):
+
+| The stall begins | Network bytes per byte | Target | Drain | Its links need |
+| --- | ---: | ---: | ---: | ---: |
+| With the first burst | **1.80** | 1.71 | 37 s | 23.8 s |
+| With the third | **1.68** | 1.62 | 32 s | 24.0 s |
+
+Trials of detours, which are a sixth of these 3 MB objects, carry 0.09 of that. The drain misses its target of 85% of the links' rate, because the members first read the versions that their nodes hold.
+
+With [`--spill-dir`](../docs/diskless-hosts.md), the logs are in RAM and all nodes share one limit: `bench spill --fio --data-dir /dev/shm/b --spill-dir DIR --disk-rate 27MB`.
+The stall then needs 99% of that limit. The last column is one run on an overloaded VM, with an eighth of the sizes (`--ram 24MB --disk-rate 5MB --snapshot-size 500KB --reduced-size 500KB`), which needs 67%.
+
+| Shared directory | Target | Three runs at 99% | One run at 67% |
+| --- | --- | --- | --- |
+| Puts refused; versions lost, corrupt or undelivered | 0 | 0 | 0 |
+| Put p50 before / during the stall | | 3.6 / 4.6, 4.9 / 4.7, 5.2 / 8.7 ms | 7.2 / 8.7 ms |
+| Put p99 before / during the stall | 1.2x | 5.4 / 558, 8.3 / 499, 11.6 / 549 ms (**47 to 104x, missed**) | 21 / 24 ms (1.13x) |
+| Spill, relative to fio | 85% | 100%, 100%, 94% | All that arrived |
+| Read-back | | 87%, 80%, 71% | 94% of the limit |
+| Writes per replica | 1.1 | 1.26, 1.24, 1.29 (missed) | 0.97 |

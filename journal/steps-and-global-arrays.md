@@ -66,3 +66,8 @@ are each limited to one in 5 ms, and two commits. But a reader decides from the 
 What remains is CPU time in sequence. A `get_step` of 600 blocks takes 8 ms on the idle VM. It took 17 ms of CPU time on the loaded one, and at least 7.2 ms of wall time: 5.8 ms in the client, 5.5 ms in its node and the rest in the
 shards and holders. About half is for the headers. No function has over 6% of the profile, so only fewer copies of each version's description would help.
 Reading the headers in four concurrent requests instead of two gained nothing: 9.8 to 11.8 ms, against 9.9 to 10.8 ms in four alternating runs at a load average of 100.
+
+## Runs of a step of 600 blocks
+
+`benchmarks/global_arrays.py --only blocks`, on 4 nodes of an idle 32-core AMD EPYC VM: a step of 600 blocks reaches a Python subscriber, with their headers, **9.0 to 9.9 ms** after its last commit (target: 10 ms).
+These are the medians of 20 steps in five runs; each run's slowest step took 13 to 16 ms. A `get_step` of it takes 8 ms, and its `ack` 3.5 ms.

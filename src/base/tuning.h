@@ -1,4 +1,4 @@
-// Switches between measured designs. docs/performance.md lists them; the defaults suit most uses.
+// Switches between measured designs. docs/switches.md lists them; the defaults suit most uses.
 #pragma once
 
 #include <charconv>
