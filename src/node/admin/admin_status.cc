@@ -189,9 +189,11 @@ Status CheckReadiness(const SpaceStatus& status, const ClusterView& view,
   const ClusterMap& map = view.map();
   for (const RaftGroupId group : map.ListRaftGroups()) {
     const RaftGroupSummary& summary = GetRaftGroupSummary(status, group);
-    if (summary.leader.empty())
-      return MakeError(ErrorCode::kUnavailable, "{} has no leader among its voters {}",
-                       DescribeRaftGroup(group), summary.voters);
+    if (summary.leader.empty()) {
+      return MakeError(ErrorCode::kUnavailable, "{} has no leader among its voters {}{}",
+                       DescribeRaftGroup(group), summary.voters,
+                       IsRaftGroupLost(view, group) ? fmt::format(". {}", kLostQuorumRemedy) : "");
+    }
     ROSTRUM_RETURN_IF_ERROR(CheckVotersPromoted(view, group, summary));
   }
   const size_t ready_count = std::ranges::count_if(

@@ -1,6 +1,6 @@
 // A node that was cut off during `init` keeps the map that tells the shards' first voters to
 // bootstrap them, and hands it to nodes that restart without their logs.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 #include <utility>
@@ -41,6 +41,7 @@ class SecondBootstrapSimulator {
     space_.network().HealPartitions();
     loop_.RunFor(20s);
     EXPECT_FALSE(PutVersion().ok()) << "the shard accepted a put without its log";
+    EXPECT_THAT(space_.Initialize().status().message(), testing::HasSubstr("`rostrum recover`"));
     RecoverAndPut(/*lost_group_count=*/1);
   }
 
