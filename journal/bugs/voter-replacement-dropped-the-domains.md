@@ -10,4 +10,4 @@ That history was traced for the first seed only. It has not been seen on real pr
 
 **Cost.** None.
 
-**Test.** `CoreSimulationTest.ReplacementOfAVoterKeepsTheDomains` runs the first seed. Both pass now, and so do seeds 100001 to 140000.
+**Test.** `CoreTest.LeaderWithoutAPlacementKeepsTheDomainsInAPromotion`, which fails without the fix. It replaces a pinned seed, which a later change of the protocol made pass either way.

@@ -7,13 +7,6 @@
 namespace rostrum::raft {
 namespace {
 
-// A leader without a placement replaces a voter, and then two voters of one domain lose their logs.
-TEST(CoreSimulationTest, ReplacementOfAVoterKeepsTheDomains) {
-  CoreCoverage coverage;
-  CoreSimulator(/*seed=*/58442, coverage).Run();
-  EXPECT_GT(coverage.commit_count, 0);
-}
-
 TEST(CoreSimulationTest, KeepsInvariantsUnderAdversarialSchedules) {
   CoreCoverage coverage;
   const bool ran_default_seeds =

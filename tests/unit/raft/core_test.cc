@@ -137,6 +137,20 @@ TEST_F(CoreTest, StaleMemberIsPromotedOnlyAfterItHasCaughtUpWithAConfirmedLeader
   EXPECT_EQ(core_.log().GetConfiguration().voters.back(), kRestarted);
 }
 
+// A restarted leader has no placement at first.
+TEST_F(CoreTest, LeaderWithoutAPlacementKeepsTheDomainsInAPromotion) {
+  Configuration configuration = configuration_;
+  for (const MemberId& voter : configuration.voters)
+    configuration.domains[voter.node] = DomainId{7};
+  Receive(kSecond, 2, AppendRequest{MakePosition(2, 3), {{Term{2}, configuration}}});
+  WinTerm3();
+  ASSERT_EQ(AcknowledgeAndGetCommitIndex(kSecond, 5), LogIndex{5});
+  Receive({kThird.node, 3}, 3, AppendReply{.match_index = LogIndex{5}, .can_lead = true});
+  core_.TakeMessages();
+  ASSERT_FALSE(core_.log().GetConfiguration().IsStable());
+  EXPECT_EQ(core_.log().GetConfiguration().domains, configuration.domains);
+}
+
 TEST_F(CoreTest, PlacementOfABootstrappedGroupCancelsBootstrap) {
   for (const bool is_bootstrapped : {false, true}) {
     Core core(options_, kSelf, {}, now_);
