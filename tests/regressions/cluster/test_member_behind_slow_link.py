@@ -3,17 +3,10 @@
 import concurrent.futures
 import threading
 
-import pytest
-
 from network_faults import set_link_rate
 
 
-# It depends on the packets that the slow link drops.
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=False,
-    reason="names leave a member late while its link is overloaded",
-)
+# GroupBalancingTest.BurstLeavesAMemberWhoseSlowLinkIsUnmeasured limits the time.
 def test_group_drains(create_cluster, shape_network):
     cluster = create_cluster(4, shards=1, ram="400MB")
     network = shape_network(cluster)
@@ -44,7 +37,7 @@ def test_group_drains(create_cluster, shape_network):
                 producer.put_async(f"frame/{index % 8}", bytes(8_000_000)) for index in range(32)
             ]
             cluster.wait_until(
-                lambda: all(put.done() for put in puts) and is_backlog_empty(), 10, "the delivery"
+                lambda: all(put.done() for put in puts) and is_backlog_empty(), 120, "the delivery"
             )
         finally:
             stop_event.set()

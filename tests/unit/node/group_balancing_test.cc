@@ -257,6 +257,21 @@ TEST_F(GroupBalancingTest, UnplannedVersionsLeaveASlowLink) {
   EXPECT_EQ(event_count, 8);
 }
 
+// The first versions are too small to measure a link. Half of the burst takes 16 s on the slow one.
+TEST_F(GroupBalancingTest, BurstLeavesAMemberWhoseSlowLinkIsUnmeasured) {
+  StartGroup(2, 0s);
+  link_rates_[GetNodeId(4)] = 8e6;
+  RunBursts(5, 8, 200'000);
+  ClearEvents();
+  for (int index = 0; index < 32; ++index) StartPut(fmt::format("a/{}", index % 8), 8'000'000, 0);
+  const auto has_delivered_all = [&] {
+    return consumers_[0].events.size() + consumers_[1].events.size() >= 32;
+  };
+  const TimePoint start_time = loop_.GetTime();
+  EXPECT_TRUE(loop_.RunUntil(has_delivered_all, 10s));
+  RecordProperty("seconds", fmt::format("{:.2f}", ToSeconds(loop_.GetTime() - start_time)));
+}
+
 // The put never reaches the idle member, whose node is in the producer's domain, before it commits.
 TEST_F(GroupBalancingTest, PlanThatHasNotStartedDoesNotKeepAMemberFromTakingABacklog) {
   StartCluster(6, /*shard_count=*/4, /*domain_count=*/4);
