@@ -15,7 +15,7 @@ except in the stops of diskless hosts (1 s) and some single cases. The drivers w
 | `fill_value` was truncated or overflowed silently, `ack_ranges` raised Python's own errors, and `checkpoint ""` wrote to the working directory. | Invalid input | Fixed |
 | A step does not arrive again when its lost version returns. | Single cases | Added to the manual. A repeat could reach only some collective readers. |
 | With about 1% of the large packets damaged, puts of 24 MB timed out, and one such repair had not finished after 120 s. | One history | Open, without a test |
-| After a node was wiped while another was stalled, two `get_many` calls over TCP timed out at objects of 65,537 bytes, and the space was not healthy again within 120 s. | One run under AddressSanitizer | Open, and unexplained. The logs had no error, and no status was kept. A holder that serves no chunk from its disk would explain both. 53 further rounds of that fault did not repeat it. |
+| After a node was wiped while another was stalled, two `get_many` calls over TCP timed out at objects of 65,537 bytes, and the space was not healthy again within 120 s. | One run under AddressSanitizer | Open, and unexplained. The logs had no error, and no status was kept. A holder that serves no chunk from its disk would explain both. 53 further rounds of that fault did not repeat it, nor did 28 on a later build (60,822 records), or 1,000 seeds of `WipeBesideStallTest`, which simulates it without sockets. |
 
 ## Histories
 

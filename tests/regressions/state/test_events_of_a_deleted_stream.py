@@ -91,19 +91,3 @@ def test_versions_are_reported_after_a_failover(start_cluster):
             node.restart()
             cluster.wait_until_ready()
         assert [event.name for event in subscription] == ["field/0"]
-
-
-@pytest.mark.xfail(
-    reason="a deletion frees the names that the scan has not reached",
-    raises=AssertionError,
-    strict=False,
-)
-def test_versions_of_unscanned_names_are_reported(start_cluster):
-    client = start_cluster(3, shards=1).connect()
-    name_count = 8000
-    for index in range(name_count):
-        client.put_async(f"field/{index}", b"x")
-    client.flush()
-    with client.subscribe("field/*") as subscription:
-        client.delete_stream("field")
-        assert len(list(subscription)) == name_count

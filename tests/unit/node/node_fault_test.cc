@@ -1,4 +1,5 @@
 // Faults at one exact step of a put, a get or a move, with whole nodes in simulated time.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
@@ -157,6 +158,43 @@ TEST_F(NodeFaultTest, GetLeavesAHungLocalDiskForAnotherReplica) {
   const TimePoint start_time = loop_.GetTime();
   for (Version version = 1; version <= 60; ++version) ASSERT_TRUE(GetObject(version).ok());
   EXPECT_LT(ToSeconds(loop_.GetTime() - start_time), 2);
+}
+
+// Known issue: with the failure domain `host`, nothing moves a replica to another rack later.
+TEST(RackSpreadTest, VersionLeavesItsRackOnceTheOtherIsNoLongerSuspect) {
+  SimulatedLoop loop;
+  SimulatedSpace space(loop, {.node_count = 6, .rack_count = 2, .settings = {.shard_count = 1}});
+  ASSERT_TRUE(space.Initialize().ok());
+  loop.RunFor(5s);
+  const ClusterView& first_view = space.hosts().front().process->node->view();
+  // This rack has a majority of the shard's voters.
+  const auto voter_count = std::ranges::count_if(
+      first_view.map().shards.front().voters,
+      [&](NodeId voter) { return space.GetHost(voter).contact.rack == "r0"; });
+  SimulatedHost& local_host = space.hosts()[voter_count >= 3 ? 0 : 1];
+  SimulatedSession session(loop, local_host);
+  ASSERT_TRUE(loop.RunTask(session.SendHello()).ok());
+  const auto is_remote = [&](const SimulatedHost& host) {
+    return host.contact.rack != local_host.contact.rack;
+  };
+  for (const SimulatedHost& host : space.hosts()) {
+    if (is_remote(host)) space.network().PauseNode(host.id);
+  }
+  const Bytes data(kObjectBytes);
+  const session::PutInlineRequest put{
+      {{ClientId{1}, 1}, "data/0", kObjectBytes}, data, ComputeChecksum(data), kTimeout};
+  ASSERT_TRUE(loop.RunTask(session.Call(put, kTimeout)).ok());
+  for (const SimulatedHost& host : space.hosts()) {
+    if (is_remote(host)) space.network().ResumeNode(host.id);
+  }
+  loop.RunFor(2min);
+
+  const session::GetRequest get{.name = "data/0", .timeout = kTimeout};
+  const ObjectId object = loop.RunTask(session.Call(get, kTimeout))->object.id;
+  const bool has_remote_copy = std::ranges::any_of(space.hosts(), [&](const SimulatedHost& host) {
+    return is_remote(host) && host.process->store->FindCopy(object);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_remote_copy), "has_remote_copy");
 }
 
 }  // namespace

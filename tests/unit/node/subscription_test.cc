@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "subscription_fixture.h"
 
@@ -195,6 +196,18 @@ TEST_F(SubscriptionTest, DeletionReportsTheBacklogAndNoVersionOfTheSuccessor) {
   EXPECT_EQ(
       consumer.request.positions,
       (session::SubscriptionPositions{{"a/0", kVersionCount}, {"a/1", kVersionCount}, {"b/0", 1}}));
+}
+
+// Known issue: a deletion frees the names that the subscription's scan has not reached.
+TEST_F(SubscriptionTest, DeletionReportsTheNamesThatWereNotScannedYet) {
+  constexpr size_t kNameCount = 20'000;
+  CommitBurst("a", kNameCount);
+  TestConsumer& consumer = Subscribe(5, {"a/*"});
+  DeleteStream("a");
+  StartPolling(consumer);
+  loop_.RunFor(5s);
+  ASSERT_TRUE(consumer.has_ended);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(consumer.events.size(), kNameCount), "kNameCount");
 }
 
 // ConsumeBatch checks each event for repetition, reordering and gaps.
