@@ -1,7 +1,7 @@
 # Ten million live objects
 
 The target is that default settings hold them, with puts and gets within 1.25 times those of an empty space. The only earlier run had been ended after 200 s, and was taken to be slow.
-All runs here are `benchmarks/many_objects.py`, with one name and 100 bytes for each object, on a 32-core VM with 125 GiB, at load averages from 90 to 190.
+All runs here are `benchmarks/many_objects.py`, with one name and 100 bytes for each object, on a 32-core VM with 125 GiB, at load averages from 90 to 190 unless marked.
 
 ## What gave
 
@@ -27,9 +27,10 @@ Four nodes in four racks, because five voters would need 43 GB.
 | --- | ---: | --- | --- |
 | The empty space has 400 objects | 707 s | 1.01, 1.11 | **2.22, 2.75** |
 | It has 10,000, each read once | 901 s | 1.05, 1.05 | 0.86, 0.57 |
+| It has 40,000, and only remote ones are read; load averages from 500 to 1,200 | 823 s | 0.98, 0.91 | 0.96, **1.34** |
 
 The first gets looked like a miss, and the first guess, that the reader's node had cached the 400 objects, was wrong: a single get caches no inline object. The reader's node holds half of the objects,
-so the median of the two kinds of get falls on either side by chance. The benchmark now reads only remote objects.
+so the median probably falls on the local or on the remote gets by chance. The benchmark now reads only remote objects. The p99 of a get is ten times its median in both spaces, so on this machine it mostly measures the scheduler.
 
 The resident memory grew evenly by 2.5 kB per object, to 34 GB with the 8.6 GB of arenas of both spaces, and the disk use to 6.3 GB. The nodes used 200 to 215 µs of CPU time per put from the first million to the last.
 `status` took at most 0.3 s, and reported no problem. In the second run, no leader changed. Five steps of a loop took 100 to 304 ms, four of them with under 3 ms of CPU time.
