@@ -209,10 +209,13 @@ def test_a_thousand_clients_share_nodes_with_a_soft_limit_of_1024_files(create_c
     descriptors = Path(f"/proc/{cluster.nodes[0].pid}/fd")
     client = cluster.connect("n1")
 
+    # The waiting clients together use most of a core. On a small machine, an equal priority would
+    # leave each thread of a node a thousandth of the CPU time.
     script = """
 import os, sys, rostrum
 for index in range(1000):
     if os.fork() == 0:
+        os.nice(19)
         client = rostrum.connect(node="n0", timeout=300)
         client.put(f"arrived/{index}", b"")
         client.get("release", wait=True, timeout=300)
