@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/checksum.h"
 #include "base/errors.h"
 #include "protocol/codec.h"
 
@@ -20,6 +21,7 @@ std::optional<uint64_t> GetPayloadLimit(BulkFrameType type) {
     case BulkFrameType::kFinishWrites:
     case BulkFrameType::kKeepalive:
     case BulkFrameType::kChunksReceived:
+    case BulkFrameType::kDamagedChunk:
       return 0;
     case BulkFrameType::kOpenDetour:
       return sizeof(NodeId);
@@ -58,7 +60,9 @@ Bytes EncodeBulkStatus(const Status& status) {
   return Encode(Status(status.code(), status.message().substr(0, kMaxBulkErrorBytes / 2)));
 }
 
-Status DecodeBulkStatus(ByteView payload) {
+Status DecodeBulkStatus(ByteView payload, uint64_t checksum) {
+  if (ComputeChecksum(payload) != checksum)
+    return {ErrorCode::kCorruption, "the payload of a status frame has a wrong checksum"};
   Decoder decoder(payload);
   auto status = decoder.ReadValue<Status>();
   ROSTRUM_RETURN_IF_ERROR(decoder.Finish());

@@ -10,6 +10,8 @@
 namespace rostrum {
 
 inline constexpr uint32_t kMaxBulkErrorBytes = 2048;
+// A transfer fails after this many damaged chunks in a row. Until then, each one is sent again.
+inline constexpr uint32_t kMaxConsecutiveDamagedCount = 16;
 
 enum class BulkFrameType : uint16_t {
   // Requests.
@@ -25,6 +27,8 @@ enum class BulkFrameType : uint16_t {
   kChunksReceived = 8,  // The reader has every requested chunk, and may request more later.
   // The payload is a NodeId. From here on, the node forwards all bytes to and from that node.
   kOpenDetour = 9,
+  // Precedes the reply to kFinishWrites, once for each chunk that had a wrong checksum.
+  kDamagedChunk = 10,
 };
 
 // The bits of BulkHeader::read_flags.
@@ -39,7 +43,7 @@ struct BulkHeader {
   ObjectId object;
   uint32_t chunk_index = 0;
   uint32_t chunk_count = 0;
-  uint64_t checksum = 0;  // Of a chunk's payload.
+  uint64_t checksum = 0;  // Of the payload of a chunk or a status.
 };
 
 // Checks the type, and the limit that the type sets on `payload_size`.
@@ -50,6 +54,7 @@ Status ValidateChunkHeader(const BulkHeader& header, const ObjectDescriptor& obj
 Status VerifyChunkChecksum(const BulkHeader& header, uint64_t payload_checksum);
 
 Bytes EncodeBulkStatus(const Status& status);
-Status DecodeBulkStatus(ByteView payload);
+// Returns kCorruption unless `payload` has the `checksum` of its header.
+Status DecodeBulkStatus(ByteView payload, uint64_t checksum);
 
 }  // namespace rostrum

@@ -218,8 +218,17 @@ Task<Status> BulkServer::ReceiveChunk(BulkSocket& connection, const BulkHeader& 
     upload.error = ValidateChunkHeader(request, copy->GetDescriptor(), request.chunk_index);
   if (!upload.error.ok()) co_return co_await connection.DiscardPayload(request.payload_size);
   if (std::exchange(upload.object, request.object) != request.object) upload.chunk_count = 0;
-  if (!copy->IsChunkReady(request.chunk_index)) ++upload.chunk_count;
-  co_return co_await ReceiveChunkIntoCopy(resources_, connection, request, *copy, upload.error);
+  const bool is_new = !copy->IsChunkReady(request.chunk_index);
+  Status chunk_error;
+  ROSTRUM_CO_RETURN_IF_ERROR(
+      co_await ReceiveChunkIntoCopy(resources_, connection, request, *copy, chunk_error));
+  if (chunk_error.code() == ErrorCode::kCorruption) {
+    upload.damaged_indexes.insert(request.chunk_index);
+  } else {
+    upload.error = chunk_error;
+    if (is_new) ++upload.chunk_count;
+  }
+  co_return Status();
 }
 
 Task<Status> BulkServer::FinishUpload(BulkSocket& connection, Upload upload) {
@@ -230,6 +239,10 @@ Task<Status> BulkServer::FinishUpload(BulkSocket& connection, Upload upload) {
     copy->NotifyOnCompletion(MakeThreadSafeSetter(connection.loop(), completion));
     ROSTRUM_CO_RETURN_IF_ERROR(co_await WaitWithKeepalive(connection, completion));
     upload.error = completion.GetValue();
+  }
+  for (const uint32_t index : upload.damaged_indexes) {
+    const BulkHeader header{.type = BulkFrameType::kDamagedChunk, .chunk_index = index};
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await connection.SendFrame(header));
   }
   co_return co_await connection.SendStatus(upload.error);
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 
 #include "transfer/bulk_socket.h"
 #include "transfer/tcp_transfer.h"
@@ -29,6 +30,7 @@ class BulkServer {
     Status error;
     ObjectId object;
     uint32_t chunk_count = 0;
+    std::set<uint32_t> damaged_indexes;
   };
 
   // Lasts until kEndReads, or until the reader has stalled.

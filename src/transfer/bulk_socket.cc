@@ -102,7 +102,7 @@ Task<Result<BulkHeader>> BulkSocket::ReceiveHeader() {
   if (header.type == BulkFrameType::kStatus) {
     Bytes payload(header.payload_size);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await ReceiveBytes(payload));
-    ROSTRUM_CO_RETURN_IF_ERROR(DecodeBulkStatus(payload));
+    ROSTRUM_CO_RETURN_IF_ERROR(DecodeBulkStatus(payload, header.checksum));
   }
   co_return header;
 }
@@ -237,7 +237,8 @@ Task<uint64_t> BulkSocket::WaitForWindow(SendWindow& window, uint64_t max_bytes)
 Task<Status> BulkSocket::SendStatus(Status status) {
   const Bytes payload = EncodeBulkStatus(status);
   const BulkHeader header{.type = BulkFrameType::kStatus,
-                          .payload_size = static_cast<uint32_t>(payload.size())};
+                          .payload_size = static_cast<uint32_t>(payload.size()),
+                          .checksum = ComputeChecksum(payload)};
   co_return co_await SendFrame(header, payload);
 }
 

@@ -28,12 +28,13 @@ std::vector<uint32_t> ChunkQueue::TakeChunks(size_t max_count) {
   return indexes;
 }
 
-void ChunkQueue::ReturnChunk(uint32_t index) {
+void ChunkQueue::ReturnChunk(uint32_t index, Position position) {
   --GetState(index).request_count;
   if (IsStored(index)) {
     MarkStored(index);
   } else if (GetState(index).request_count == 0) {
-    unrequested_.push_front(index);
+    unrequested_.insert(position == Position::kFront ? unrequested_.begin() : unrequested_.end(),
+                        index);
   }
 }
 

@@ -12,14 +12,16 @@ namespace rostrum {
 // slow path carries less.
 class ChunkQueue {
  public:
+  enum class Position : uint8_t { kFront, kBack };
+
   ChunkQueue(const Copy& copy, const std::vector<uint32_t>& indexes);
 
   // Returns the next chunks, up to `max_count`, for the caller to request.
   std::vector<uint32_t> TakeChunks(size_t max_count);
   // Records a second request for a chunk that CanDuplicate.
   void AddDuplicate(uint32_t index) { ++GetState(index).request_count; }
-  // Ends a request without its chunk, which returns to the front unless it has another request.
-  void ReturnChunk(uint32_t index);
+  // Ends a request without its chunk, which returns to the queue unless it has another request.
+  void ReturnChunk(uint32_t index, Position position = Position::kFront);
   void MarkStored(uint32_t index);
 
   bool IsStored(uint32_t index) const {

@@ -50,6 +50,12 @@ struct VerifiedChunk {
   uint64_t checksum = 0;
 };
 
+struct BatchOutcome {
+  // These chunks arrived with a wrong checksum, and are not stored. The connection stays usable.
+  std::vector<uint32_t> damaged_indexes;
+  VerifiedChunk duplicate;  // Empty unless the batch is an intact duplicate.
+};
+
 struct ConnectionProgress {
   bool has_answered = false;    // Any frame of the source has arrived.
   uint64_t received_bytes = 0;  // Of chunks, the partly received one included.
@@ -68,8 +74,7 @@ struct ConnectionProgress {
 // batch's destination locked and pinned until no byte can land there, which may be later.
 class ChunkConnection {
  public:
-  // The value is empty unless the batch is a duplicate.
-  using Callback = std::function<void(Result<VerifiedChunk>)>;
+  using Callback = std::function<void(Result<BatchOutcome>)>;
 
   virtual ~ChunkConnection() = default;
 

@@ -4,6 +4,10 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/errors.h"
+#include "net/bulk_frame.h"
+#include "protocol/replica_messages.h"
+
 namespace rostrum {
 namespace {
 
@@ -145,8 +149,7 @@ void FetchPath::UpdateProgress() {
     // The reads that wait for a silent holder would otherwise time out one after another.
     if (error_.ok() && !route().relay && !HasAnswered() &&
         history_.last_failure_times[route().adapter_index] > start_time_) {
-      error_ = Status(ErrorCode::kUnavailable, "the peer has not answered earlier reads");
-      CloseConnections();
+      StopWithError({ErrorCode::kUnavailable, "the peer has not answered earlier reads"});
     }
     return;
   }
@@ -304,18 +307,18 @@ void FetchPath::StartBatch(Connection& connection, ChunkBatch batch) {
   }
   connection.batches.push_back(batch);
   connection.transport->ReadBatch(std::move(batch),
-                                  [this, &connection](Result<VerifiedChunk> result) {
-                                    FinishBatch(connection, std::move(result));
+                                  [this, &connection](Result<BatchOutcome> outcome) {
+                                    FinishBatch(connection, std::move(outcome));
                                   });
 }
 
-void FetchPath::FinishBatch(Connection& connection, Result<VerifiedChunk> result) {
+void FetchPath::FinishBatch(Connection& connection, Result<BatchOutcome> outcome) {
   UpdateProgress();
-  if (!result.ok()) {
-    error_ = result.status();
-    if (!route().relay && error_.code() == ErrorCode::kUnavailable && !HasAnswered())
+  if (!outcome.ok()) {
+    if (outcome.code() == ErrorCode::kCorruption) ReportDamage();
+    if (!route().relay && outcome.code() == ErrorCode::kUnavailable && !HasAnswered())
       history_.last_failure_times[route().adapter_index] = update_time_;
-    CloseConnections();
+    StopWithError(outcome.status());
     return listener_.HandleBatchEnd();
   }
   const ChunkBatch batch = std::move(connection.batches.front());
@@ -333,18 +336,43 @@ void FetchPath::FinishBatch(Connection& connection, Result<VerifiedChunk> result
     // The first chunk of a trial has waited for two handshakes and for slow start.
     connection_rate_ = RateEstimator(services_.tunables.observation_time);
   }
-  if (batch.is_duplicate) {
-    listener_.HandleDuplicate(batch.indexes.front(), std::move(*result));
-  } else {
-    for (const uint32_t index : batch.indexes) queue_.MarkStored(index);
-  }
-  if (!IsForeground()) {
+  RecordChunks(batch, std::move(*outcome));
+  if (consecutive_damaged_count_ >= kMaxConsecutiveDamagedCount) {
+    StopWithError(MakeError(ErrorCode::kCorruption,
+                            "{} consecutive chunks had a wrong checksum, the last with index {}",
+                            consecutive_damaged_count_, batch.indexes.back()));
+  } else if (!IsForeground()) {
     // The next request competes for the link that this grant frees.
     const std::unique_ptr<LinkScheduler::Grant> finished_grant = std::move(connection.grant);
     if (queue_.GetUnrequestedCount() > 0)
       AcquireGrant(connection, ChooseBatchSize() * GetChunkSize());
   }
   listener_.HandleBatchEnd();
+}
+
+void FetchPath::RecordChunks(const ChunkBatch& batch, BatchOutcome outcome) {
+  for (const uint32_t index : batch.indexes) {
+    if (std::ranges::count(outcome.damaged_indexes, index) > 0) {
+      ++consecutive_damaged_count_;
+      ReportDamage();
+      // At the front, a chunk that is corrupt at its source would be in every later batch.
+      queue_.ReturnChunk(index, ChunkQueue::Position::kBack);
+      continue;
+    }
+    consecutive_damaged_count_ = 0;
+    if (batch.is_duplicate) return listener_.HandleDuplicate(index, std::move(outcome.duplicate));
+    queue_.MarkStored(index);
+  }
+}
+
+void FetchPath::ReportDamage() {
+  if (!std::exchange(has_reported_damage_, true))
+    services_.rpc.Send(route().source, VerifyCopyNotice{target_.source_offset.object});
+}
+
+void FetchPath::StopWithError(Status error) {
+  error_ = std::move(error);
+  CloseConnections();
 }
 
 void FetchPath::CloseConnection(std::list<Connection>::iterator connection) {

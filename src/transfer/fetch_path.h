@@ -122,7 +122,11 @@ class FetchPath {
   bool AcquireGrant(Connection& connection, uint64_t byte_count);
   void UpdateWindow(Connection& connection);
   void StartBatch(Connection& connection, ChunkBatch batch);
-  void FinishBatch(Connection& connection, Result<VerifiedChunk> result);
+  void FinishBatch(Connection& connection, Result<BatchOutcome> outcome);
+  void RecordChunks(const ChunkBatch& batch, BatchOutcome outcome);
+  // Asks the source to verify its copy, once for each path.
+  void ReportDamage();
+  void StopWithError(Status error);
   void CloseConnection(std::list<Connection>::iterator connection);
   void CloseConnections();
 
@@ -147,6 +151,8 @@ class FetchPath {
   uint64_t requested_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   uint64_t completed_chunk_count_ = 0;
+  uint32_t consecutive_damaged_count_ = 0;
+  bool has_reported_damage_ = false;
 };
 
 }  // namespace rostrum

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/replica_messages.h"
-
 namespace rostrum {
 namespace {
 
@@ -55,15 +53,12 @@ void SourceSet::RemoveFailedPaths() {
   direct_paths_.remove_if([&](const FetchPath& path) {
     if (path.error().ok()) return false;
     error_ = path.error();
-    const NodeId source = path.route().source;
-    if (error_.code() == ErrorCode::kCorruption)
-      services_.rpc.Send(source, VerifyCopyNotice{options_.GetSourceOffset(*copy_).object});
     if (error_.code() == ErrorCode::kUnavailable) {
       unreachable_targets_.push_back(path.target());
       retry_time_ = services_.loop.MakeDeadline(services_.silence_timeout / 4);
       failure_bytes_ = queue_.stored_bytes();
     } else {
-      failed_sources.push_back(source);
+      failed_sources.push_back(path.route().source);
     }
     return true;
   });

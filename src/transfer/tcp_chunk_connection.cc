@@ -52,7 +52,7 @@ class TcpReadState : public std::enable_shared_from_this<TcpReadState> {
   // Returns the frames of the batches that the socket has not been sent. Requires `mutex_`.
   std::vector<BulkHeader> TakeUnsentRequests();
   // Unlocks `lock`, which holds `mutex_`.
-  void PostOutcome(std::unique_lock<std::mutex>& lock, Result<VerifiedChunk> outcome);
+  void PostOutcome(std::unique_lock<std::mutex>& lock, Result<BatchOutcome> outcome);
   void DeliverOutcome();
   void ReportIfIdle();
 
@@ -63,9 +63,9 @@ class TcpReadState : public std::enable_shared_from_this<TcpReadState> {
   Task<Status> ReceiveOnAnySocket(ReceiverReferences& references, FileDescriptor socket);
   Task<Result<FileDescriptor>> OpenSocket(EpollLoop& loop) const;
   Task<Status> ReceiveBatches(BulkSocket& connection, ReceiverReferences& references);
-  // `duplicate` receives the chunk instead of `copy`, unless it is null.
-  Task<Status> ReceiveChunk(BulkSocket& connection, Copy& copy, uint32_t index,
-                            VerifiedChunk* duplicate);
+  // If `is_duplicate`, `outcome` receives the chunk instead of `copy`.
+  Task<Status> ReceiveChunk(BulkSocket& connection, Copy& copy, uint32_t index, bool is_duplicate,
+                            BatchOutcome& outcome);
 
   const TcpConnectionServices& services_;
   const Route route_;
@@ -77,7 +77,7 @@ class TcpReadState : public std::enable_shared_from_this<TcpReadState> {
   std::mutex mutex_;
   std::deque<ChunkBatch> batches_;
   size_t sent_batch_count_ = 0;
-  std::deque<Result<VerifiedChunk>> outcomes_;
+  std::deque<Result<BatchOutcome>> outcomes_;
   bool is_receiving_ = false;                // It stays true after an error.
   const BulkSocket* busy_socket_ = nullptr;  // Only its loop may send on it.
   FileDescriptor idle_socket_;
@@ -145,7 +145,7 @@ void TcpReadState::SendUnsentRequests() {
   SendBulkRequests(socket, requests);
 }
 
-void TcpReadState::PostOutcome(std::unique_lock<std::mutex>& lock, Result<VerifiedChunk> outcome) {
+void TcpReadState::PostOutcome(std::unique_lock<std::mutex>& lock, Result<BatchOutcome> outcome) {
   outcomes_.push_back(std::move(outcome));
   lock.unlock();
   services_.data_loop.Post([state = shared_from_this()] { state->DeliverOutcome(); });
@@ -154,7 +154,7 @@ void TcpReadState::PostOutcome(std::unique_lock<std::mutex>& lock, Result<Verifi
 void TcpReadState::DeliverOutcome() {
   if (callbacks_.empty()) return;
   std::unique_lock lock(mutex_);
-  Result<VerifiedChunk> outcome = std::move(outcomes_.front());
+  Result<BatchOutcome> outcome = std::move(outcomes_.front());
   outcomes_.pop_front();
   lock.unlock();
   const ChunkConnection::Callback on_done = std::move(callbacks_.front());
@@ -245,11 +245,11 @@ Task<Status> TcpReadState::ReceiveBatches(BulkSocket& connection, ReceiverRefere
   TimePoint sample_time = connection.loop().MakeDeadline(kMinPathSampleInterval);
   while (true) {
     SendUnsentRequests();
-    VerifiedChunk duplicate;
+    BatchOutcome outcome;
     for (const uint32_t index : batch->indexes) {
       co_await connection.YieldAfterBytes(references.copy->GetDescriptor().GetChunkLength(index));
-      auto receive = ReceiveChunk(connection, *references.copy, index,
-                                  batch->is_duplicate ? &duplicate : nullptr);
+      auto receive =
+          ReceiveChunk(connection, *references.copy, index, batch->is_duplicate, outcome);
       ROSTRUM_CO_RETURN_IF_ERROR(co_await receive);
       if (!connection.loop().HasPassed(sample_time)) continue;
       connection.SamplePath();
@@ -268,13 +268,13 @@ Task<Status> TcpReadState::ReceiveBatches(BulkSocket& connection, ReceiverRefere
     } else {
       batch = &batches_.front();
     }
-    PostOutcome(lock, std::move(duplicate));
+    PostOutcome(lock, std::move(outcome));
     if (is_last_batch) co_return Status();
   }
 }
 
 Task<Status> TcpReadState::ReceiveChunk(BulkSocket& connection, Copy& copy, uint32_t index,
-                                        VerifiedChunk* duplicate) {
+                                        bool is_duplicate, BatchOutcome& outcome) {
   EpollLoop& loop = connection.loop();
   Result<BulkHeader> header = co_await connection.ReceiveHeader();
   ROSTRUM_CO_RETURN_IF_ERROR(header);
@@ -288,18 +288,21 @@ Task<Status> TcpReadState::ReceiveChunk(BulkSocket& connection, Copy& copy, uint
     co_await connection.WaitForBytes(header->payload_size,
                                      loop.MakeDeadline(services_.silence_timeout / 2));
   }
-  if (duplicate == nullptr) {
-    Status chunk_error;
+  Status chunk_error;
+  if (is_duplicate) {
+    Bytes data(header->payload_size);
+    const Result<uint64_t> checksum = co_await connection.ReceivePayload(data);
+    ROSTRUM_CO_RETURN_IF_ERROR(checksum);
+    services_.resources.received_bytes += header->payload_size;
+    chunk_error = VerifyChunkChecksum(*header, *checksum);
+    if (chunk_error.ok()) outcome.duplicate = {std::move(data), *checksum};
+  } else {
     ROSTRUM_CO_RETURN_IF_ERROR(
         co_await ReceiveChunkIntoCopy(services_.resources, connection, *header, copy, chunk_error));
-    co_return chunk_error;
   }
-  duplicate->data.resize(header->payload_size);
-  const Result<uint64_t> checksum = co_await connection.ReceivePayload(duplicate->data);
-  ROSTRUM_CO_RETURN_IF_ERROR(checksum);
-  services_.resources.received_bytes += header->payload_size;
-  duplicate->checksum = *checksum;
-  co_return VerifyChunkChecksum(*header, *checksum);
+  if (chunk_error.code() != ErrorCode::kCorruption) co_return chunk_error;
+  outcome.damaged_indexes.push_back(index);
+  co_return Status();
 }
 
 class TcpChunkConnection : public ChunkConnection {

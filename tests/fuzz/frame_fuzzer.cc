@@ -1,5 +1,6 @@
 // The frames of a byte stream do not depend on how it is split, and bulk headers bound their sizes.
 
+#include "base/checksum.h"
 #include "fuzz/fuzz_target.h"
 #include "net/bulk_frame.h"
 #include "net/frame_parser.h"
@@ -30,7 +31,7 @@ void ParseBulkFrame(ByteView input) {
   const auto header = ConsumeValue<BulkHeader>(input);
   if (!ValidateBulkHeader(header).ok()) return;
   ROSTRUM_CHECK(header.payload_size <= kMaxChunkBytes);
-  std::ignore = DecodeBulkStatus(input);
+  std::ignore = DecodeBulkStatus(input, ComputeChecksum(input));
 
   const ObjectDescriptor object{.id = header.object,
                                 .name = "name",

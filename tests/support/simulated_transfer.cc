@@ -58,7 +58,7 @@ class SimulatedTransfer::Connection : public ChunkConnection {
   };
 
   Task<> ReadBatches();
-  Task<Result<VerifiedChunk>> ReadChunks(const Request& request);
+  Task<Result<BatchOutcome>> ReadChunks(const Request& request);
   Task<Result<VerifiedChunk>> ReadAtSource(uint32_t source_index);
   Task<Status> WaitForUplink(uint32_t source_index, bool holds_share);
   Task<Status> Transmit(uint64_t size);
@@ -85,7 +85,7 @@ class SimulatedTransfer::Connection : public ChunkConnection {
 
 Task<> SimulatedTransfer::Connection::ReadBatches() {
   while (!requests_.empty()) {
-    Result<VerifiedChunk> outcome = co_await ReadChunks(requests_.front());
+    Result<BatchOutcome> outcome = co_await ReadChunks(requests_.front());
     const bool has_failed = !outcome.ok();
     // The callback may request the next batch, which keeps the uplink, as it does over TCP.
     loop_.Post([this, is_alive = std::weak_ptr(is_alive_), on_done = requests_.front().on_done,
@@ -98,9 +98,10 @@ Task<> SimulatedTransfer::Connection::ReadBatches() {
   }
 }
 
-Task<Result<VerifiedChunk>> SimulatedTransfer::Connection::ReadChunks(const Request& request) {
+Task<Result<BatchOutcome>> SimulatedTransfer::Connection::ReadChunks(const Request& request) {
   if (!loop_.HasPassed(request.first_byte_time))
     co_await Sleep(loop_, loop_.GetTimeUntil(request.first_byte_time));
+  BatchOutcome outcome;
   for (const uint32_t index : request.batch.indexes) {
     const uint32_t source_index = target_.source_offset.first_chunk_index + index;
     Result<VerifiedChunk> chunk = co_await ReadAtSource(source_index);
@@ -117,14 +118,17 @@ Task<Result<VerifiedChunk>> SimulatedTransfer::Connection::ReadChunks(const Requ
     ROSTRUM_CO_RETURN_IF_ERROR(co_await Transmit(chunk->data.size()));
     lock.reset();
     if (plane_.network.DrawBernoulli(plane_.corruption_probability)) chunk->data[0] ^= std::byte{1};
-    if (ComputeChecksum(chunk->data) != chunk->checksum)
-      co_return MakeError(ErrorCode::kCorruption, "chunk {} failed its checksum", index);
-    if (request.batch.is_duplicate) co_return chunk;
-    auto store =
-        reader_.resources().writer.StoreChunk(loop_, *target_.copy, index, std::move(*chunk));
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await store);
+    if (ComputeChecksum(chunk->data) != chunk->checksum) {
+      outcome.damaged_indexes.push_back(index);
+    } else if (request.batch.is_duplicate) {
+      outcome.duplicate = std::move(*chunk);
+    } else {
+      auto store =
+          reader_.resources().writer.StoreChunk(loop_, *target_.copy, index, std::move(*chunk));
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await store);
+    }
   }
-  co_return VerifiedChunk();
+  co_return outcome;
 }
 
 Task<Result<VerifiedChunk>> SimulatedTransfer::Connection::ReadAtSource(uint32_t source_index) {

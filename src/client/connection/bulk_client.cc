@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/standard_descriptors.h"
+#include "net/bulk_frame.h"
 
 namespace rostrum::client {
 namespace {
@@ -29,6 +30,24 @@ Status CheckTransferDeadline(const RemoteTransfer& transfer, TimePoint deadline,
       transfer.object.name, transfer.object.size, transfer.node.name);
 }
 
+// Finishes an upload, and repeats the chunks that the node reports as damaged until none is left.
+Status ResendDamagedChunks(BulkConnection& connection,
+                           const std::function<Status(uint32_t index)>& upload_chunk,
+                           const BulkConnection::StallCheck& check_stall) {
+  size_t consecutive_count = 0;
+  for (size_t resent_count = 0;;) {
+    const Result<std::vector<uint32_t>> indexes = connection.FinishUpload(check_stall);
+    if (!indexes.ok() || indexes->empty()) return indexes.status();
+    consecutive_count = indexes->size() == resent_count ? consecutive_count + resent_count : 0;
+    if (consecutive_count >= kMaxConsecutiveDamagedCount) {
+      return MakeError(ErrorCode::kCorruption,
+                       "{} consecutive chunks arrived with a wrong checksum", consecutive_count);
+    }
+    for (const uint32_t index : *indexes) ROSTRUM_RETURN_IF_ERROR(upload_chunk(index));
+    resent_count = indexes->size();
+  }
+}
+
 }  // namespace
 
 Result<uint64_t> BulkClient::Upload(const RemoteTransfer& transfer, const ObjectMemory& source,
@@ -48,15 +67,21 @@ Result<uint64_t> BulkClient::Upload(const RemoteTransfer& transfer, const Object
     const BulkConnection::StallCheck check_stall =
         MakeStallCheck(transfer, call.GetTransferDeadline(), connection_call);
     Bytes staging_buffer(object.chunk_size);
-    for (uint32_t index = next_index++; index < checksums.size(); index = next_index++) {
+    const auto upload_chunk = [&](uint32_t index) -> Status {
       ROSTRUM_RETURN_IF_ERROR(check_deadline());
+      if (index >= checksums.size()) {
+        return MakeError(ErrorCode::kCorruption, "the node requests chunk {} of {} chunks", index,
+                         checksums.size());
+      }
       const MutableByteView chunk(staging_buffer.data(), object.GetChunkLength(index));
       checksums[index] = source.ReadWithChecksum(object.GetChunkOffset(index), chunk);
-      ROSTRUM_RETURN_IF_ERROR(
-          (*connection)->UploadChunk(object, index, chunk, checksums[index], check_stall));
-      call.AddProgress(chunk.size(), object.size);
+      return (*connection)->UploadChunk(object, index, chunk, checksums[index], check_stall);
+    };
+    for (uint32_t index = next_index++; index < checksums.size(); index = next_index++) {
+      ROSTRUM_RETURN_IF_ERROR(upload_chunk(index));
+      call.AddProgress(object.GetChunkLength(index), object.size);
     }
-    ROSTRUM_RETURN_IF_ERROR((*connection)->FinishUpload(check_stall));
+    ROSTRUM_RETURN_IF_ERROR(ResendDamagedChunks(**connection, upload_chunk, check_stall));
     ReleaseConnection(transfer.node, std::move(*connection));
     return {};
   };

@@ -23,10 +23,21 @@ class TcpBulkConnection : public BulkConnection {
     return SendBlocking(socket_, {ViewBytes(header), data}, check_stall);
   }
 
-  Status FinishUpload(const StallCheck& check_stall) override {
+  Result<std::vector<uint32_t>> FinishUpload(const StallCheck& check_stall) override {
     const BulkHeader request{.type = BulkFrameType::kFinishWrites};
     ROSTRUM_RETURN_IF_ERROR(SendBlocking(socket_, {ViewBytes(request)}, check_stall));
-    return ReceiveReply(BulkFrameType::kStatus, check_stall).status();
+    std::vector<uint32_t> damaged_indexes;
+    while (true) {
+      const Result<BulkHeader> header = ReceiveReply(check_stall);
+      ROSTRUM_RETURN_IF_ERROR(header);
+      if (header->type == BulkFrameType::kStatus) return damaged_indexes;
+      if (header->type != BulkFrameType::kDamagedChunk) {
+        return MakeError(ErrorCode::kCorruption,
+                         "a bulk frame of type {} does not answer an upload",
+                         ToInteger(header->type));
+      }
+      damaged_indexes.push_back(header->chunk_index);
+    }
   }
 
   Status DownloadChunks(const ObjectDescriptor& object, uint32_t first_index, uint32_t chunk_count,
@@ -37,7 +48,7 @@ class TcpBulkConnection : public BulkConnection {
                              .chunk_count = chunk_count};
     ROSTRUM_RETURN_IF_ERROR(SendBlocking(socket_, {ViewBytes(request)}, check_stall));
     for (uint32_t index = first_index; index < first_index + chunk_count; ++index) {
-      const Result<BulkHeader> header = ReceiveReply(BulkFrameType::kChunk, check_stall);
+      const Result<BulkHeader> header = ReceiveReply(check_stall);
       ROSTRUM_RETURN_IF_ERROR(header);
       ROSTRUM_RETURN_IF_ERROR(ValidateChunkHeader(*header, object, index));
       const MutableByteView buffer = receiver.get_buffer(index);
@@ -51,7 +62,7 @@ class TcpBulkConnection : public BulkConnection {
 
  private:
   // Skips keepalive frames, and returns the error that a kStatus frame carries.
-  Result<BulkHeader> ReceiveReply(BulkFrameType expected_type, const StallCheck& check_stall) {
+  Result<BulkHeader> ReceiveReply(const StallCheck& check_stall) {
     BulkHeader header;
     do {
       ROSTRUM_RETURN_IF_ERROR(ReceiveBlocking(socket_, ViewMutableBytes(header), check_stall));
@@ -60,11 +71,9 @@ class TcpBulkConnection : public BulkConnection {
     if (header.type == BulkFrameType::kStatus) {
       Bytes payload(header.payload_size);
       ROSTRUM_RETURN_IF_ERROR(ReceiveBlocking(socket_, payload, check_stall));
-      ROSTRUM_RETURN_IF_ERROR(DecodeBulkStatus(payload));
+      ROSTRUM_RETURN_IF_ERROR(DecodeBulkStatus(payload, header.checksum));
     }
-    if (header.type == expected_type) return header;
-    return MakeError(ErrorCode::kCorruption, "bulk frame has type {}, expected {}",
-                     ToInteger(header.type), ToInteger(expected_type));
+    return header;
   }
 
   FileDescriptor socket_;

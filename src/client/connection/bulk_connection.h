@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/clock.h"
@@ -34,8 +35,9 @@ class BulkConnection {
   // Sends one chunk of a copy that the node has reserved, without waiting for a confirmation.
   virtual Status UploadChunk(const ObjectDescriptor& object, uint32_t index, ByteView data,
                              uint64_t checksum, const StallCheck& check_stall) = 0;
-  // Returns once the node has verified and stored every uploaded chunk.
-  virtual Status FinishUpload(const StallCheck& check_stall) = 0;
+  // Waits until the node has stored every uploaded chunk that matches its checksum, and returns the
+  // indexes of the others.
+  virtual Result<std::vector<uint32_t>> FinishUpload(const StallCheck& check_stall) = 0;
 
   // Fails with kNotFound if the node has no copy, and with kCorruption on a checksum mismatch.
   virtual Status DownloadChunks(const ObjectDescriptor& object, uint32_t first_index,

@@ -401,6 +401,28 @@ TEST_P(ChunkFetcherTest, ACallFailsWithItsOwnSourcesAndTheOtherContinues) {
   EXPECT_EQ(failing.GetValue().status.code(), ErrorCode::kNotFound);
 }
 
+TEST_P(ChunkFetcherTest, OnlyDamagedChunksAreFetchedAgain) {
+  plane_.corruption_probability = 0.25;
+  for (const TrafficClass traffic_class : {TrafficClass::kForeground, TrafficClass::kBackground}) {
+    const ObjectDescriptor object = StoreObject({1}, 10 * kFetchedBytes);
+    const uint64_t previous_bytes = nodes_[1].transfer.GetCounters().sent_bytes;
+    WaitForSuccess(
+        StartFetch(kReader, object, {.sources = {NodeId{1}}, .traffic_class = traffic_class}));
+    // A chunk needs 4/3 attempts on average.
+    EXPECT_LT(nodes_[1].transfer.GetCounters().sent_bytes - previous_bytes, object.size * 3 / 2);
+    for (const FetcherNode& node : nodes_) node.store->RemoveCopy(object.id);
+  }
+}
+
+TEST_P(ChunkFetcherTest, AFetchFailsEarlyIfEveryChunkIsDamaged) {
+  plane_.corruption_probability = 1;
+  const ObjectDescriptor object = StoreObject({1}, 10 * kFetchedBytes);
+  const Future<Outcome> outcome = StartFetch(kReader, object, {.sources = {NodeId{1}}});
+  ASSERT_TRUE(loop_.RunUntil([&] { return outcome.IsReady(); }, 600s));
+  EXPECT_EQ(outcome.GetValue().status.code(), ErrorCode::kCorruption);
+  EXPECT_LT(nodes_[1].transfer.GetCounters().sent_bytes, object.size / 5);
+}
+
 TEST_P(ChunkFetcherTest, TheReadsThatWaitForASilentHolderFailTogether) {
   std::vector<ObjectDescriptor> objects(100);
   for (ObjectDescriptor& object : objects) object = StoreObject({1}, 2 * kMinChunkBytes);

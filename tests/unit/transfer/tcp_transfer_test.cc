@@ -26,8 +26,10 @@ class TransferNode : public LoopbackNode {
         store_(*Store::Open(GetRpc().loop(), {.ram_bytes = ram_bytes, .disk_bytes = 256 * kMiB},
                             disk_.Open(GetRpc().loop()))),
         transfer_(TcpTransfer::Create(network(), *store_, options)) {
-    handlers_.Register<VerifyCopyNotice>(
-        [this](VerifyCopyNotice notice) { reported_object_.set_value(notice.object); });
+    handlers_.Register<VerifyCopyNotice>([this](VerifyCopyNotice notice) {
+      // Each path reports the damage that it sees.
+      if (!std::exchange(has_notice_, true)) reported_object_.set_value(notice.object);
+    });
     const Status status = network().Start({.on_bulk_connection = [this](FileDescriptor socket) {
       transfer_->AcceptConnection(std::move(socket));
     }});
@@ -94,6 +96,7 @@ class TransferNode : public LoopbackNode {
   std::unique_ptr<Store> store_;
   std::unique_ptr<TcpTransfer> transfer_;
   std::promise<ObjectId> reported_object_;
+  bool has_notice_ = false;
   RpcHandlers handlers_{GetRpc().dispatcher()};
 };
 
@@ -170,6 +173,16 @@ TEST_F(TcpTransferTest, ReportsAndReplacesACorruptSource) {
   source_.CorruptChunk(object_, chunk_count_ / 2);
   ASSERT_TRUE(target_.StartFetch(object_, {&source_, &second_source_}).get().ok());
   EXPECT_TRUE(target_.HasIntactCopy(object_));
+  EXPECT_EQ(source_.WaitForVerifyNotice(), object_.id);
+}
+
+TEST_F(TcpTransferTest, DamagedChunkDoesNotEndItsConnection) {
+  source_.StoreObject(object_);
+  source_.CorruptChunk(object_, 1);
+  // A background fetch has one connection.
+  const FetchOptions options{.traffic_class = TrafficClass::kBackground};
+  EXPECT_EQ(target_.StartFetch(object_, {&source_}, options).get().code(), ErrorCode::kCorruption);
+  EXPECT_EQ(ListMissingChunks(*target_.FindCopy(object_).lock(), {}), std::vector<uint32_t>{1});
   EXPECT_EQ(source_.WaitForVerifyNotice(), object_.id);
 }
 
@@ -281,7 +294,7 @@ TEST_F(TcpTransferTest, ClientUploadsAndThenDownloadsThroughARemoval) {
     const ByteView chunk = get_chunk(contents, i);
     ASSERT_TRUE(client->UploadChunk(object_, i, chunk, ComputeChecksum(chunk), IgnoreStall).ok());
   }
-  ASSERT_TRUE(client->FinishUpload(IgnoreStall).ok());
+  ASSERT_EQ(*client->FinishUpload(IgnoreStall), std::vector<uint32_t>());
   EXPECT_TRUE(source_.HasIntactCopy(object_));
 
   Bytes downloaded(object_.size);
@@ -305,12 +318,15 @@ TEST_F(TcpTransferTest, RefusesUploadsWithAWrongChecksumIndexOrLength) {
     const Bytes chunk(size);
     std::ignore = client->UploadChunk(object_, index, chunk,
                                       ComputeChecksum(chunk) ^ checksum_error, IgnoreStall);
-    return client->FinishUpload(IgnoreStall).code();
+    return client->FinishUpload(IgnoreStall);
   };
-  EXPECT_EQ(upload_chunk(0, object_.chunk_size, 1), ErrorCode::kCorruption);
-  EXPECT_EQ(upload_chunk(chunk_count_, object_.chunk_size, 0), ErrorCode::kCorruption);
-  EXPECT_EQ(upload_chunk(0, object_.chunk_size + 1, 0), ErrorCode::kCorruption);
-  EXPECT_EQ(upload_chunk(0, object_.chunk_size, 0), ErrorCode::kOk);
+  const std::shared_ptr<Copy> copy = source_.FindCopy(object_).lock();
+  EXPECT_EQ(*upload_chunk(1, object_.chunk_size, 1), std::vector<uint32_t>{1});
+  EXPECT_EQ(upload_chunk(chunk_count_, object_.chunk_size, 0).code(), ErrorCode::kCorruption);
+  EXPECT_EQ(upload_chunk(1, object_.chunk_size + 1, 0).code(), ErrorCode::kCorruption);
+  EXPECT_FALSE(copy->IsChunkReady(1));
+  EXPECT_EQ(*upload_chunk(1, object_.chunk_size, 0), std::vector<uint32_t>());
+  EXPECT_TRUE(copy->IsChunkReady(1));
 }
 
 TEST_F(TcpTransferTest, UploadFailsBeforeItsEndIfTheCopyIsGone) {
