@@ -19,6 +19,9 @@ namespace {
 constexpr size_t kReceiveSegmentBytes = 256 * kKiB;
 // Bytes that wait for a wakeup are missing from the measured rate of their path.
 constexpr Duration kMaxBatchDelay = std::chrono::milliseconds(25);
+// A slower connection wakes its thread once for each chunk, and a faster one for each segment,
+// which overlaps the copy with the transfer (journal/cpu-per-byte.md).
+constexpr double kMaxLinkLimitedBytesPerSecond = 200e6;
 constexpr size_t kPageBytes = 4 * kKiB;
 
 // The kernel's copy reads each line of its destination first. For the chunks of a large object, it
@@ -115,7 +118,7 @@ Task<Result<uint64_t>> BulkSocket::ReceivePayload(MutableByteView buffer, StoreM
     const MutableByteView segment =
         (is_staged ? GetSegmentBuffer().subspan(offset % kPageBytes) : rest)
             .first(std::min(rest.size(), kReceiveSegmentBytes));
-    const Result<size_t> size = co_await ReceiveSegment(segment);
+    const Result<size_t> size = co_await ReceiveSegment(segment, rest.size());
     ROSTRUM_CO_RETURN_IF_ERROR(size);
     checksum = is_staged ? CopyWithChecksum(segment.first(*size), rest.first(*size),
                                             StoreMode::kNonTemporal, checksum)
@@ -134,7 +137,7 @@ Task<Status> BulkSocket::DiscardPayload(uint32_t size) {
 
 Task<Status> BulkSocket::ReceiveBytes(MutableByteView buffer) {
   while (!buffer.empty()) {
-    const Result<size_t> size = co_await ReceiveSegment(buffer);
+    const Result<size_t> size = co_await ReceiveSegment(buffer, buffer.size());
     ROSTRUM_CO_RETURN_IF_ERROR(size);
     buffer = buffer.subspan(*size);
   }
@@ -147,12 +150,12 @@ TimePoint BulkSocket::GetReceiveDeadline(TimePoint start_time) const {
   return std::min(stall_deadline, peer_->GetSilenceDeadline(start_time));
 }
 
-Task<Result<size_t>> BulkSocket::ReceiveSegment(MutableByteView buffer) {
+Task<Result<size_t>> BulkSocket::ReceiveSegment(MutableByteView buffer, size_t expected_bytes) {
   const TimePoint start_time = loop().GetTime();
   TimePoint deadline;
   do {
     deadline = GetReceiveDeadline(start_time);
-    Result<size_t> size = co_await ReceiveBatch(buffer, deadline);
+    Result<size_t> size = co_await ReceiveBatch(buffer, expected_bytes, deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(size);
     if (*size > 0) {
       has_received_ = true;
@@ -168,13 +171,18 @@ Task<Result<size_t>> BulkSocket::ReceiveSegment(MutableByteView buffer) {
 }
 
 // When the link is slower than the core, a wakeup for each packet costs more than the copy.
-Task<Result<size_t>> BulkSocket::ReceiveBatch(MutableByteView buffer, TimePoint deadline) {
+Task<Result<size_t>> BulkSocket::ReceiveBatch(MutableByteView buffer, size_t expected_bytes,
+                                              TimePoint deadline) {
   if (buffer.size() > kMaxBulkErrorBytes) {
     Result<size_t> size = ReceiveSome(socket_.descriptor(), buffer);
     if (!size.ok() || *size > 0) co_return size;
+    const size_t byte_count = is_link_limited_ ? expected_bytes : buffer.size();
+    const TimePoint start_time = loop().GetTime();
     co_await WaitForBytes(
-        buffer.size(),
-        std::min(deadline, loop().MakeDeadline(std::min(kMaxBatchDelay, silence_timeout_ / 4))));
+        byte_count,
+        std::min(deadline, start_time + std::min(kMaxBatchDelay, silence_timeout_ / 4)));
+    is_link_limited_ = static_cast<double>(byte_count) <
+                       kMaxLinkLimitedBytesPerSecond * ToSeconds(loop().GetTime() - start_time);
   }
   co_return co_await socket_.Receive(buffer, deadline);
 }

@@ -84,8 +84,10 @@ class BulkSocket {
 
   TimePoint GetReceiveDeadline(TimePoint start_time) const;
   Task<Status> ReceiveBytes(MutableByteView buffer);
-  Task<Result<size_t>> ReceiveSegment(MutableByteView buffer);
-  Task<Result<size_t>> ReceiveBatch(MutableByteView buffer, TimePoint deadline);
+  // `expected_bytes` is the rest of the frame, of which `buffer` takes the first part.
+  Task<Result<size_t>> ReceiveSegment(MutableByteView buffer, size_t expected_bytes);
+  Task<Result<size_t>> ReceiveBatch(MutableByteView buffer, size_t expected_bytes,
+                                    TimePoint deadline);
   // Returns how many of `max_bytes` to send next: all of them after the silence timeout, so that
   // SendBytes deals with a peer that has stopped receiving.
   Task<uint64_t> WaitForWindow(SendWindow& window, uint64_t max_bytes);
@@ -100,6 +102,7 @@ class BulkSocket {
   std::optional<TcpPath> path_;
   uint64_t unyielded_bytes_ = 0;
   bool is_corked_ = false;
+  bool is_link_limited_ = false;  // The last bytes arrived much slower than a core copies them.
   bool has_received_ = false;
   bool has_timed_out_ = false;
 };

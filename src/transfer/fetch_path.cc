@@ -219,9 +219,11 @@ size_t FetchPath::ChooseBatchSize() const {
   const std::optional<double> rate = GetConnectionRate();
   if (chunk_limit_ || (!rate && !IsForeground())) return 1;
   const TransferTunables& tunables = services_.tunables;
+  // More connections make each slower, which must not multiply the batches and their wakeups.
+  const auto pair_count = static_cast<int64_t>(DivideRoundingUp(ChooseConnectionCount(), 2));
   // A background connection is idle for a round trip after each batch.
   const Duration batch_time =
-      IsForeground() ? tunables.batch_time + 2 * history_.min_round_trip_time
+      IsForeground() ? pair_count * tunables.batch_time + 2 * history_.min_round_trip_time
                      : tunables.background_batch_time + 16 * history_.min_round_trip_time;
   const uint64_t byte_count =
       std::min(rate ? static_cast<uint64_t>(*rate * ToSeconds(batch_time)) : kFirstBatchBytes,

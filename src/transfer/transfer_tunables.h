@@ -22,7 +22,8 @@ struct TransferTunables {
   double cpu_bound_bytes_per_second = 4e9;
   // A batch has at least one chunk. Each wakes a thread at both ends.
   uint64_t max_batch_bytes = GetTuningValue("ROSTRUM_REQUEST_BYTES", 4 * kMiB);
-  // A foreground connection has two batches in flight, each of about this duration.
+  // A foreground connection has two batches in flight, each of about this duration for every two
+  // connections of its path.
   Duration batch_time = std::chrono::milliseconds(50);
   // A background connection has one, which cannot yield to the foreground.
   Duration background_batch_time = std::chrono::milliseconds(10);
