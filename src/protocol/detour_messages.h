@@ -12,12 +12,15 @@ struct LinkLoadReply {
   uint32_t receiving_connection_count = 0;
   uint64_t received_bytes_per_second = 0;  // Zero while no connection receives.
   uint64_t peak_bytes_per_second = 0;
+  bool is_late_source = false;  // A recent request has said so.
 };
 
 // Asks a source or a possible relay how busy its link is, before the trial of a detour.
 struct LinkLoadRequest {
   static constexpr MessageType kType{Plane::kData, "LinkLoad"};
   using Reply = LinkLoadReply;
+
+  bool is_late_source = false;  // A transfer from the asked node is late.
 };
 
 }  // namespace rostrum

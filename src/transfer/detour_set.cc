@@ -31,11 +31,14 @@ DetourSet::~DetourSet() {
 
 void DetourSet::AddRememberedDetours(const ReadTarget& direct_target) {
   if (services_.routes.IsLinkContended()) return;
-  for (const NodeId relay : services_.routes.GetHistory(direct_target.route.source).relays) {
+  const SourceHistory& history = services_.routes.GetHistory(direct_target.route.source);
+  for (const NodeId relay : history.relays) {
     if (detours_.size() >= services_.tunables.max_detour_count) return;
     ReadTarget target = direct_target;
     target.route = {target.route.source, relay};
-    detours_.emplace_back(*this, std::move(target)).stage = Stage::kProven;
+    Detour& detour = detours_.emplace_back(*this, std::move(target));
+    detour.stage = Stage::kProven;
+    if (history.has_late_relays) detour.reason = TrialReason::kLate;
     used_relays_.push_back(relay);
   }
 }
@@ -161,6 +164,11 @@ double DetourSet::GetTotalRate() const {
 
 std::optional<double> DetourSet::GetSpeedup(const Detour& detour) const {
   const FetchPath* direct_path = FindDirectPath(detour.path.route().source);
+  if (detour.reason == TrialReason::kLate && direct_path != nullptr) {
+    if (detour.path.busy_time() < services_.routes.GetSettlingTime()) return std::nullopt;
+    return detour.path.GetMeanConnectionRate() /
+           std::max(direct_path->GetMeanConnectionRate(), 1.0);
+  }
   const std::optional<double> direct_rate = direct_path ? direct_path->GetConnectionRate() : 0;
   const std::optional<double> rate = detour.path.GetConnectionRate();
   if (!rate || !direct_rate) return std::nullopt;
@@ -217,8 +225,6 @@ Task<> DetourSet::StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial
     detour.previous_link_bytes_per_second = services_.downlink.GetLoad().peak_bytes_per_second;
     if (trial.reason == TrialReason::kLate) {
       detour.stage = Stage::kProbation;
-      detour.start = GetProgress();
-      detour.probation_end_time = kLateProbationFactor * services_.tunables.observation_time;
     } else {
       detour.trial_registration = registration;
       detour.path.LimitChunkCount(kTrialChunkCount);
@@ -242,6 +248,7 @@ void DetourSet::ReviewDetour(Detour& detour) {
     detour.stage = Stage::kProven;
     return;
   }
+  if (detour.reason == TrialReason::kLate) return ReviewLateDetour(detour);
   if (!speedup) return;
   if (detour.stage == Stage::kTrial) {
     // The handshakes and slow start dominate the time of a quick first chunk.
@@ -262,13 +269,25 @@ void DetourSet::ReviewDetour(Detour& detour) {
   if (direct_path->busy_time() < services_.routes.GetSettlingTime() &&
       direct_path->completed_chunk_count() < kTrialChunkCount && detour.stage == Stage::kProven)
     return;
-  // The detours of a late fetch are judged together, by the rate that they add.
-  const bool is_late = detour.reason == TrialReason::kLate;
-  if (!is_late && *speedup < GetRequiredSpeedup(detour)) return DropDetour(detour);
+  if (*speedup < GetRequiredSpeedup(detour)) return DropDetour(detour);
   if (detour.stage == Stage::kProven) return;
-  const double total_rate = is_late ? GetMeanRateSince(detour.start) : GetTotalRate();
-  if (total_rate < kMinTotalRateGain * detour.previous_bytes_per_second ||
+  if (GetTotalRate() < kMinTotalRateGain * detour.previous_bytes_per_second ||
       IsProbeOfAFullLink(detour))
+    return DropDetour(detour);
+  detour.stage = Stage::kProven;
+  RememberDetour(detour);
+}
+
+// While other transfers fill the reader's link, no detour beats a direct connection. So the late
+// ones pass their probation together, by the rate that they add, and then stay until the fetch
+// ends.
+void DetourSet::ReviewLateDetour(Detour& detour) {
+  // The handshakes and slow start would take most of the probation on a long path.
+  if (detour.stage == Stage::kProven || detour.path.completed_chunk_count() == 0) return;
+  if (!detour.start) detour.start = GetProgress();
+  const Duration probation_time = kLateProbationFactor * services_.tunables.observation_time;
+  if (!services_.loop.HasPassed(detour.start->time + probation_time)) return;
+  if (GetMeanRateSince(*detour.start) < kMinTotalRateGain * detour.previous_bytes_per_second)
     return DropDetour(detour);
   detour.stage = Stage::kProven;
   RememberDetour(detour);
@@ -286,6 +305,7 @@ void DetourSet::DropDetour(Detour& detour) {
 
 void DetourSet::RememberDetour(const Detour& detour) {
   const Route& route = detour.path.route();
+  services_.routes.GetHistory(route.source).has_late_relays |= detour.reason == TrialReason::kLate;
   services_.routes.RecordWinningDetour(
       route.relay.value_or(NodeId{}),
       {.source = route.source,

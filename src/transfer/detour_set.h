@@ -60,8 +60,8 @@ class DetourSet {
     std::shared_ptr<void> trial_registration;
     double previous_bytes_per_second = 0;       // Of the fetch, before the trial.
     double previous_link_bytes_per_second = 0;  // The peak.
-    FetchProgress start;
-    Duration probation_end_time{};  // In the path's busy time.
+    std::optional<FetchProgress> start;         // Of a late one: when its first chunk arrived.
+    Duration probation_end_time{};              // In the path's busy time.
   };
 
   const FetchPath* FindDirectPath(NodeId source) const;
@@ -71,13 +71,15 @@ class DetourSet {
   double GetTotalRate() const;
   FetchProgress GetProgress() const;
   double GetMeanRateSince(const FetchProgress& start) const;
-  // Returns the detour's rate over that of a direct connection, once both are known.
+  // Returns the detour's rate over that of a direct connection, once both are known. For a late
+  // detour, these are the means over the fetch.
   std::optional<double> GetSpeedup(const Detour& detour) const;
   bool IsSearching() const { return search_.GetTaskCount() > 0; }
   // Returns the mean rate each time that a fetch with much remaining has been late for a while.
   std::optional<double> UpdateLateness(NodeId source, Duration remaining_time);
   Task<> StartTrials(std::vector<ReadTarget> targets, RouteTable::Trial trial);
   void ReviewDetour(Detour& detour);
+  void ReviewLateDetour(Detour& detour);
   void DropDetour(Detour& detour);
   void RememberDetour(const Detour& detour);
 

@@ -201,6 +201,10 @@ std::optional<double> FetchPath::GetConnectionRate() const {
   return static_cast<double>(history_.slow_path->detour_bytes_per_second);
 }
 
+double FetchPath::GetMeanConnectionRate() const {
+  return bytes_per_connection_ / std::max(ToSeconds(busy_time_), 1e-9);
+}
+
 size_t FetchPath::ChooseConnectionCount() const {
   if (route().relay || target_.traffic_class == TrafficClass::kBackground) return 1;
   const uint64_t total_bytes = queue_.missing_bytes() + queue_.stored_bytes();

@@ -93,6 +93,7 @@ class FetchPath {
   // In bytes per second. An idle path keeps its last rates.
   double GetRate() const { return total_rate_.GetRate(update_time_).value_or(0); }
   std::optional<double> GetConnectionRate() const;
+  double GetMeanConnectionRate() const;  // Over `busy_time`.
   Duration busy_time() const { return busy_time_; }
   uint64_t requested_bytes() const { return requested_bytes_; }
   uint64_t completed_chunk_count() const { return completed_chunk_count_; }

@@ -14,8 +14,7 @@ struct RunningSurvey {
   LinkSurvey result;
 };
 
-Task<> AskForLinkLoad(Rpc& rpc, NodeId node, RunningSurvey& survey) {
-  const LinkLoadRequest request;
+Task<> AskForLinkLoad(Rpc& rpc, NodeId node, LinkLoadRequest request, RunningSurvey& survey) {
   const Result<LinkLoadReply> reply = co_await rpc.Call(node, request, kNoDeadline);
   if (reply.ok() && node == survey.source) {
     survey.result.source = *reply;
@@ -68,13 +67,14 @@ LinkLoadReply DescribeLinks(const LinkScheduler& uplink, const LinkScheduler& do
           .peak_bytes_per_second = static_cast<uint64_t>(load.peak_bytes_per_second)};
 }
 
-Task<LinkSurvey> SurveyLinks(Rpc& rpc, std::optional<NodeId> source, std::vector<NodeId> peers,
-                             Duration timeout, Duration straggler_timeout) {
+Task<LinkSurvey> SurveyLinks(Rpc& rpc, std::optional<NodeId> source, bool is_late,
+                             std::vector<NodeId> peers, Duration timeout,
+                             Duration straggler_timeout) {
   EventLoop& loop = rpc.loop();
   RunningSurvey survey{Notifier(loop), source, loop.GetTime()};
   TaskGroup calls;
-  if (source) calls.Spawn(AskForLinkLoad(rpc, *source, survey));
-  for (const NodeId peer : peers) calls.Spawn(AskForLinkLoad(rpc, peer, survey));
+  if (source) calls.Spawn(AskForLinkLoad(rpc, *source, {is_late}, survey));
+  for (const NodeId peer : peers) calls.Spawn(AskForLinkLoad(rpc, peer, {}, survey));
   for (TimePoint deadline = loop.MakeDeadline(timeout);
        calls.GetTaskCount() > 0 && !loop.HasPassed(deadline);) {
     co_await survey.answered.Wait(deadline);
@@ -82,8 +82,11 @@ Task<LinkSurvey> SurveyLinks(Rpc& rpc, std::optional<NodeId> source, std::vector
       deadline = std::min(deadline, loop.MakeDeadline(straggler_timeout));
   }
   if (!survey.result.source) survey.result.source_answer_time = loop.GetTime() - survey.start_time;
+  // A slow path has few connections, so their count alone would prefer a late source.
   std::ranges::stable_sort(survey.result.peers, {}, [](const auto& peer) {
-    return peer.second.sending_connection_count + peer.second.receiving_connection_count;
+    const LinkLoadReply& load = peer.second;
+    return std::pair(load.is_late_source,
+                     load.sending_connection_count + load.receiving_connection_count);
   });
   co_return std::move(survey.result);
 }

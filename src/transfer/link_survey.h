@@ -13,8 +13,9 @@ namespace rostrum {
 // The links of a slow transfer's two ends, and of a few other nodes that could relay it.
 struct LinkSurvey {
   LinkLoadReply reader;
-  std::optional<LinkLoadReply> source;                  // Empty unless it answered in time.
-  std::vector<std::pair<NodeId, LinkLoadReply>> peers;  // The least busy first.
+  std::optional<LinkLoadReply> source;  // Empty unless it answered in time.
+  // The least busy first, and those whose own transfers are late last.
+  std::vector<std::pair<NodeId, LinkLoadReply>> peers;
   Duration source_answer_time{};  // Without an answer, the duration of the survey.
 
   // True if some node has carried much more than the reader's link does now.
@@ -29,8 +30,10 @@ inline constexpr double kMaxHeadroomUtilization = 0.6;
 LinkLoadReply DescribeLinks(const LinkScheduler& uplink, const LinkScheduler& downlink);
 
 // Asks `source`, if it is set, and `peers`. Waits until `timeout` for the first peer, and then for
-// `straggler_timeout`. The caller sets `reader`.
-Task<LinkSurvey> SurveyLinks(Rpc& rpc, std::optional<NodeId> source, std::vector<NodeId> peers,
-                             Duration timeout, Duration straggler_timeout);
+// `straggler_timeout`. `is_late` tells `source` that its transfer is late. The caller sets
+// `reader`.
+Task<LinkSurvey> SurveyLinks(Rpc& rpc, std::optional<NodeId> source, bool is_late,
+                             std::vector<NodeId> peers, Duration timeout,
+                             Duration straggler_timeout);
 
 }  // namespace rostrum

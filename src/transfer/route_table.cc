@@ -30,8 +30,12 @@ RouteTable::RouteTable(Rpc& rpc, const TransferTunables& tunables, const LinkSch
       downlink_(downlink),
       trial_budget_bytes_(kInitialTrialBudgetBytes),
       handlers_(rpc.dispatcher()) {
-  handlers_.Register<LinkLoadRequest>(
-      [this](LinkLoadRequest /*request*/) { return DescribeLinks(uplink_, downlink_); });
+  handlers_.Register<LinkLoadRequest>([this](LinkLoadRequest request) {
+    if (request.is_late_source) late_end_time_ = loop_.MakeDeadline(tunables_.route_lifetime);
+    LinkLoadReply reply = DescribeLinks(uplink_, downlink_);
+    reply.is_late_source = !loop_.HasPassed(late_end_time_);
+    return reply;
+  });
 }
 
 SourceHistory& RouteTable::GetHistory(NodeId source) {
@@ -144,10 +148,11 @@ Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count
   const bool is_silent = trial.reason == TrialReason::kSilence;
   // On a full link, connections go silent from lost packets. A source that answers is not cut off.
   const bool may_be_congested = is_silent && IsLinkFull();
-  auto surveying = SurveyLinks(
-      rpc_, !is_silent || may_be_congested ? std::optional(trial.source) : std::nullopt,
-      std::move(candidates), timeout,
-      may_be_congested || trial.late_bytes_per_second ? timeout : tunables_.check_interval);
+  const bool is_late = trial.reason == TrialReason::kLate;
+  auto surveying =
+      SurveyLinks(rpc_, !is_silent || may_be_congested ? std::optional(trial.source) : std::nullopt,
+                  is_late, std::move(candidates), timeout,
+                  may_be_congested || is_late ? timeout : tunables_.check_interval);
   LinkSurvey survey = co_await surveying;
   if (may_be_congested && survey.source) co_return std::vector<NodeId>();
   survey.reader = DescribeLinks(uplink_, downlink_);
@@ -169,11 +174,7 @@ Task<std::vector<NodeId>> RouteTable::ChooseRelays(Trial trial, size_t max_count
       history.known_path_backoff.end_time = survey_time;
     co_return std::vector<NodeId>();
   }
-  const bool is_late = trial.reason == TrialReason::kLate;
-  if (is_late && !NeedsLateTrial(trial, survey.source_answer_time)) {
-    RecordFailedTrial(trial.source, trial.reason, 0);
-    co_return std::vector<NodeId>();
-  }
+  if (is_late && !AdmitLateTrial(trial, survey.source_answer_time)) co_return std::vector<NodeId>();
   // One relay may have a slow path itself. A second is tried at once if detours are likely to win.
   const size_t count =
       is_silent || (HasRecentWin() && !trial.has_detour && trial.reason == TrialReason::kHeadroom)
@@ -250,6 +251,7 @@ void RouteTable::RecordWinningDetour(NodeId relay, const SlowPath& evidence) {
 void RouteTable::ForgetDetour(const Route& route, double direct_bytes_per_second) {
   SourceHistory& history = GetHistory(route.source);
   std::erase(history.relays, route.relay);
+  history.has_late_relays &= !history.relays.empty();
   if (!history.relays.empty() || IsKnownSlowPath(route.source, direct_bytes_per_second)) return;
   history.slow_path.reset();
   history.first_clear_win_time.reset();
@@ -289,10 +291,19 @@ bool RouteTable::IsLagging(const Trial& trial) const {
 }
 
 // The cheaper trials suffice if the round trip is short, or a chunk takes much longer than it.
-bool RouteTable::NeedsLateTrial(const Trial& trial, Duration round_trip_time) const {
-  return round_trip_time >= tunables_.check_interval &&
-         trial.late_bytes_per_second.value_or(0) * ToSeconds(2 * tunables_.observation_time) >=
-             static_cast<double>(trial.chunk_size);
+bool RouteTable::AdmitLateTrial(const Trial& trial, Duration round_trip_time) {
+  if (round_trip_time < tunables_.check_interval) {
+    RecordFailedTrial(trial.source, trial.reason, 0);
+    return false;
+  }
+  if (trial.late_bytes_per_second.value_or(0) * ToSeconds(2 * tunables_.observation_time) >=
+      static_cast<double>(trial.chunk_size)) {
+    return true;
+  }
+  // After a loss, TCP needs seconds to reach that rate on a long path, so the pause does not grow.
+  GetHistory(trial.source).late_backoff.end_time =
+      loop_.MakeDeadline(kLongTransferFactor * tunables_.observation_time);
+  return false;
 }
 
 bool RouteTable::HasRecentWin() const {

@@ -35,6 +35,7 @@ struct SourceHistory {
   TimePoint last_receive_time;
   std::vector<NodeId> relays;         // Those whose detours won.
   std::optional<SlowPath> slow_path;  // The evidence of the wins. It outlasts the relays.
+  bool has_late_relays = false;       // A late trial has added them.
   TimePoint last_win_time;
   TimePoint last_clear_win_time;  // These two cover the wins that are worth reporting.
   std::optional<TimePoint> first_clear_win_time;
@@ -117,7 +118,8 @@ class RouteTable {
 
  private:
   bool HasHeadroom(const Trial& trial) const;
-  bool NeedsLateTrial(const Trial& trial, Duration round_trip_time) const;
+  // Returns false, and postpones the next attempt, if the cheaper trials suffice.
+  bool AdmitLateTrial(const Trial& trial, Duration round_trip_time);
   bool IsLagging(const Trial& trial) const;
   bool HasRecentWin() const;
   void ExtendBackoff(TrialBackoff& backoff, Duration min_duration) const;
@@ -135,6 +137,7 @@ class RouteTable {
   TrialBackoff headroom_backoff_;  // This node's link may have become slower.
   TrialBackoff probe_backoff_;
   std::optional<TimePoint> last_win_time_;
+  TimePoint late_end_time_;  // Until then, this node counts as the source of a late transfer.
   double trial_budget_bytes_;
   uint64_t budgeted_bytes_ = 0;  // The received bytes that the budget accounts for.
   RpcHandlers handlers_;

@@ -119,6 +119,15 @@ class ChunkFetcherTest : public testing::TestWithParam<int> {
     return seconds;
   }
 
+  void SetLongSlowPaths(uint32_t source) {
+    for (uint32_t peer = 0; peer < kFetcherCount; ++peer) {
+      if (peer == source) continue;
+      network_.SetPathRate(NodeId{source}, NodeId{peer}, kFullRate / 8);
+      network_.SetLinkDelay(NodeId{source}, NodeId{peer}, 50ms);
+      network_.SetLinkDelay(NodeId{peer}, NodeId{source}, 50ms);
+    }
+  }
+
   uint64_t SumCounter(uint64_t TransferCounters::*counter) const {
     uint64_t sum = 0;
     for (const FetcherNode& node : nodes_) sum += node.transfer.GetCounters().*counter;
@@ -297,15 +306,57 @@ TEST_P(ChunkFetcherTest, ASlowPathGetsADetourWhileOtherTransfersFillTheLink) {
 
 TEST_P(ChunkFetcherTest, ALongFetchAddsUpTheSlowPathsOfASourceBehindLongQueues) {
   RunBurst({{2, kReader}});
-  for (uint32_t peer = 0; peer < kFetcherCount; ++peer) {
-    if (peer == 1) continue;
-    network_.SetPathRate(NodeId{1}, NodeId{peer}, kFullRate / 8);
-    network_.SetLinkDelay(NodeId{1}, NodeId{peer}, 50ms);
-    network_.SetLinkDelay(NodeId{peer}, NodeId{1}, 50ms);
-  }
+  SetLongSlowPaths(1);
   const ObjectDescriptor object = StoreObject({1}, 15 * kFetchedBytes);
   // The direct path needs 24 s, and five paths 4.8 s.
   EXPECT_LT(WaitForSuccess(StartFetch(kReader, object, {.sources = {NodeId{1}}})), 7);
+}
+
+TEST_P(ChunkFetcherTest, TheDetoursOfALateFetchOutlastAFullLinkAndEndAfterARecovery) {
+  RunBurst({{2, kReader}});
+  SetLongSlowPaths(1);
+  const auto fetch_large_object = [&] {
+    const ObjectDescriptor object = StoreObject({1}, 10 * kFetchedBytes);
+    const double seconds = WaitForSuccess(StartFetch(kReader, object, {.sources = {NodeId{1}}}));
+    for (const FetcherNode& node : nodes_) node.store->RemoveCopy(object.id);
+    return seconds;
+  };
+  fetch_large_object();
+  // For their first second, all connections get less than the rate of a slow path.
+  for (uint32_t source = 2; source < 7; ++source)
+    StartFetch(kReader, StoreObject({source}), {.sources = {NodeId{source}}});
+  // Five paths need 3.2 s, and the other objects 1 s of the link.
+  EXPECT_LT(fetch_large_object(), 4.2);
+
+  network_.ClearPathRate(NodeId{1}, NodeId{kReader});
+  network_.SetLinkDelay(NodeId{1}, NodeId{kReader}, {});
+  network_.SetLinkDelay(NodeId{kReader}, NodeId{1}, {});
+  fetch_large_object();
+  const uint64_t relayed_bytes = SumCounter(&TransferCounters::relayed_bytes);
+  RunBurst({{1, kReader}});
+  EXPECT_EQ(SumCounter(&TransferCounters::relayed_bytes), relayed_bytes);
+}
+
+TEST_P(ChunkFetcherTest, TheSourceOfALateFetchIsTheLastChoiceAsARelay) {
+  constexpr uint32_t kSecondReader = 3;
+  RunBurst({{2, kReader}, {4, kSecondReader}});
+  SetLongSlowPaths(1);
+  const ObjectDescriptor object = StoreObject({1}, 5 * kFetchedBytes);
+  WaitForSuccess(StartFetch(kReader, object, {.sources = {NodeId{1}}}));
+  // The late source is idle now, and the only other relay is busy.
+  nodes_[kSecondReader].transfer.SetRelayLister([] { return std::vector{NodeId{1}, NodeId{5}}; });
+  StartFetch(6, StoreObject({5}, 5 * kFetchedBytes), {.sources = {NodeId{5}}});
+  network_.SetPathRate(NodeId{4}, NodeId{kSecondReader}, kFullRate / 20);
+  network_.SetLinkDelay(NodeId{1}, NodeId{kSecondReader}, {});
+  network_.SetLinkDelay(NodeId{kSecondReader}, NodeId{1}, {});
+  StartFetch(kSecondReader, StoreObject({4}), {.sources = {NodeId{4}}});
+  const auto get_relayed_bytes = [&](uint32_t node) {
+    return nodes_[node].transfer.GetCounters().relayed_bytes;
+  };
+  const uint64_t previous_bytes = get_relayed_bytes(5);
+  ASSERT_TRUE(loop_.RunUntil(
+      [&] { return get_relayed_bytes(1) + get_relayed_bytes(5) > previous_bytes; }, 10s));
+  EXPECT_EQ(get_relayed_bytes(1), 0);
 }
 
 TEST_P(ChunkFetcherTest, ALongFetchRelaysLittleIfTheLinkOfEitherEndHasBecomeSlow) {
