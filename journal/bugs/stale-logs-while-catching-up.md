@@ -16,8 +16,8 @@ as of its first reply, and a quorum has confirmed the leader since. That costs a
 | The promotion commits only with the promoted member | Its death would stall the group. |
 | A recovery election substitutes no empty disk whose vote it does not need | Built and removed. An election ends at its first quorum, which needs each of its votes, so both seeds that it aimed at still failed. |
 
-**What remains.** A recovery election can make a stale member a voter, and commit without it. A second lost log before that member has caught up then needs `recover`, in 3 of 100,000 seeds.
+**What remains.** A recovery election can make a stale member a voter, and commit without it. A second lost log before that member has caught up then needs `recover`, in 3 of 100,000 seeds (counted with the third option built in).
 These are concurrent failures: the leader no longer reports such a member as a voter, so `status` does not state that the space is protected. The simulator now waits for that
-member too before it damages another domain, and checks instead that no other promotion takes a stale log.
+member too before it damages another domain, and checks instead that no other promotion takes a stale log. The last column above is with that rule.
 
 **Tests.** `CoreSimulationTest`, `WipedDiskCountsAsEmptyUntilItHasCaughtUp`, `StaleMemberIsPromotedOnlyAfterItHasCaughtUpWithAConfirmedLeader`.
