@@ -96,7 +96,7 @@ class Checkpointer:
         with LocalSpace(directory) as space:
             command = [EXECUTABLE, "up", f"--space={space.path}", "--restore", self._directory]
             node_count = 2 * TOLERATED_FAILURES + self._random.choice([2, 3])
-            command += [f"--nodes={node_count}", "--ram=32MB", "--disk=1GB"]
+            command += [f"--nodes={node_count}", "--ram=32MB", "--disk=4GB"]
             command += ["--data-dir", space.data_directory]
 
             def list_victims():

@@ -88,7 +88,9 @@ def consume_with_retries(role, stopped):
             if not poll["event"]:
                 continue
             [action] = role.random.choices(["ack", "nack", "expire", "compute"], [90, 6, 1, 1])
-            if poll.get("step", 1) % FAILING_STEP_PERIOD == 0:
+            # The versions behind a medium one that stays parked would fill the disks.
+            is_medium = poll["name"].startswith(MEDIUM_NAME_PREFIX)
+            if poll.get("step", 1) % FAILING_STEP_PERIOD == 0 and not is_medium:
                 action = "nack"
             if action == "nack" and not stopped.is_set():
                 role.choose_timeout()
