@@ -32,8 +32,9 @@ def check_recovered_history(records: list[Record], tolerance_ns: int) -> Iterato
         yield from run_checker.check_first_starts()
     polls = (record for record in records if record.operation == "poll")
     polls_by_subscription = group_records(polls, lambda poll: (poll.process, poll.subscription))
+    recovery_times = [record.call_ns for record in records if record.operation == "accept_loss"]
     for key, call in index_subscribe_calls(records).items():
-        yield from _check_subscription(call, polls_by_subscription[key], timelines)
+        yield from _check_subscription(call, polls_by_subscription[key], timelines, recovery_times)
 
 
 def _check_name(calls: list[Record], timeline: CommitTimeline) -> Iterator[Violation]:
@@ -59,7 +60,10 @@ def _check_name(calls: list[Record], timeline: CommitTimeline) -> Iterator[Viola
 
 
 def _check_subscription(
-    call: Record, polls: list[Record], timelines: dict[str, CommitTimeline]
+    call: Record,
+    polls: list[Record],
+    timelines: dict[str, CommitTimeline],
+    recovery_times: list[int],
 ) -> Iterator[Violation]:
     events = sorted(filter(Record.is_event, polls), key=lambda poll: poll.id)
     events_by_name = group_records(events, lambda event: event.name)
@@ -67,13 +71,17 @@ def _check_subscription(
     needs_all_versions = not call.group and call.details["start"] == "earliest"
     matches = (match_names(sorted(timelines), pattern) for pattern in call.details["patterns"])
     for name in set(itertools.chain(*matches)):
-        expected_version = 1
+        expected_version, previous_ns = 1, NEVER
         for event in events_by_name[name]:
-            if event.version < expected_version:
+            # A recovery forgets acknowledgements, so a member's next event can go back.
+            has_recovered = any(
+                previous_ns < time_ns < event.return_ns for time_ns in recovery_times
+            )
+            if event.version < expected_version and not (call.group and has_recovered):
                 yield Violation(Rule.EVENT_ORDER, event, call)
             elif event.version > expected_version and needs_all_versions:
                 yield Violation(Rule.EVENT_GAP, event, call)
-            expected_version = event.get_versions().stop
+            expected_version, previous_ns = event.get_versions().stop, event.call_ns
         version, proof = timelines[name].find_highest_before(NEVER)
         if end and needs_all_versions and expected_version <= version:
             yield Violation(Rule.EVENT_GAP, end, call, proof)

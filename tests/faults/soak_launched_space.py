@@ -95,7 +95,6 @@ def run_reallocation_round(generator, run, _network, allow_loss=False):
 
 def run_power_loss_round(generator, run, _network):
     """Every host loses its RAM, perhaps during its flush. Some logs have been saved before."""
-    run.client.history.record_note("accept_loss")
     if generator.random() < 0.7:
         for node in run.cluster.nodes:
             node.process.terminate()
@@ -105,6 +104,7 @@ def run_power_loss_round(generator, run, _network):
     run.inject_fault("wipe", run.cluster.nodes)
     CheckedRun.end_faults(run)  # The nodes start in the next line.
     if run.cluster.run_up("--timeout=20s", check=False).returncode != 0:
+        run.client.history.record_note("accept_loss")
         run.cluster.run_cli("recover", "--accept-loss")
     run.recover_space(allow_loss=True)
     run.wait_for_progress()

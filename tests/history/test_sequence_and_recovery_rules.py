@@ -63,6 +63,19 @@ def test_subscription_covers_the_versions_that_a_recovery_forgot(has_lost_event)
     assert history.check() == (set() if has_lost_event else {Rule.EVENT_GAP})
 
 
+@pytest.mark.parametrize("group", ["", "g"])
+def test_only_the_first_event_of_a_member_after_a_recovery_can_go_back(group):
+    history = History(2)
+    call = history.subscribe(group)
+    history.poll(call, 1)
+    history.poll(call, 2)
+    history.add("accept_loss", name="")
+    history.poll(call, 2, "lost", last_version=2**40)
+    assert history.check() == (set() if group else {Rule.EVENT_ORDER})
+    history.poll(call, 1, "lost", last_version=2**40)
+    assert history.check() == {Rule.EVENT_ORDER}
+
+
 def test_recovery_repeats_neither_a_run_nor_a_first_start():
     history = History()
     history.add("begin_run", name="s", details={"name_count": 1, "run": 1, "step": None})
