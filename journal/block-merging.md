@@ -33,3 +33,7 @@ being written, but had no disk space yet, so concurrent repairs were admitted ag
 | `RollingRestartTest`, seeds 157 and 320 | 2 | 2 | 1 | 0 |
 | `PartlyRetiredBlocksAreMergedUntilTheRepairFits`, 3 seeds | | | 3 | 0 |
 | `AgedSpaceWithDurableAndSpilledReplicasIsRepaired`, 100 seeds | | | 2 | 0 |
+
+With both, and its 6 KiB objects restored, `RollingRestartTest` passes seeds 1 to 3,000. A variant with only durable streams and six sizes from 1,000 bytes to 16 KiB passed 600 seeds, and the two tests in the last rows 400 each.
+One seed in 1,500 had failed for another reason: the test expected a refusal after a fixed 10 s, before its client had made three attempts. It now waits for one.
+A merge for a refused restore uses the same code, and has no test of its own.
