@@ -47,7 +47,7 @@ FetchPath::~FetchPath() {
   }
   if (IsForeground() && !route().relay && busy_time_ > Duration::zero() && !IsLimitedBySource()) {
     services_.routes.GetHistory(route().source).connection_bytes_per_second =
-        connection_rate_.GetRate(update_time_);
+        connection_rate_.GetRate();
   }
 }
 
@@ -191,7 +191,7 @@ std::optional<double> FetchPath::GetConnectionRate() const {
   if (chunk_limit_ && completed_chunk_count_ == 1) return GetRate();
   // Until then, the first bytes may be a round trip away, or below the socket's low watermark.
   if (completed_chunk_count_ > 0 || busy_time_ >= services_.tunables.observation_time) {
-    return connection_rate_.GetRate(update_time_).value_or(0) +
+    return connection_rate_.GetRate().value_or(0) +
            GetUnreportedBytes() /
                ToSeconds(std::max(busy_time_, services_.tunables.observation_time));
   }

@@ -91,7 +91,7 @@ class FetchPath {
   // True if the source has lately had nothing to send, so the rate is not that of the path.
   bool IsLimitedBySource() const;
   // In bytes per second. An idle path keeps its last rates.
-  double GetRate() const { return total_rate_.GetRate(update_time_).value_or(0); }
+  double GetRate() const { return total_rate_.GetRate().value_or(0); }
   std::optional<double> GetConnectionRate() const;
   double GetMeanConnectionRate() const;  // Over `busy_time`.
   Duration busy_time() const { return busy_time_; }

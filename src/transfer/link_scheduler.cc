@@ -113,7 +113,7 @@ LinkScheduler::Load LinkScheduler::GetLoad() const {
   const std::lock_guard lock(mutex_);
   return {.connection_count = static_cast<uint32_t>(active_entries_.size()),
           .foreground_count = foreground_count_,
-          .bytes_per_second = link_rate_.GetRate(clock_.GetTime()).value_or(0),
+          .bytes_per_second = link_rate_.GetRate().value_or(0),
           .peak_bytes_per_second = peak_bytes_per_second_,
           .sustained_bytes_per_second = sustained_bytes_per_second_,
           .total_bytes = total_bytes_};
@@ -151,12 +151,12 @@ void LinkScheduler::RecordProgress(Entry& entry, uint64_t byte_count) {
   link_rate_.RecordSample(link_weight_ * amount, {});
   long_link_rate_.RecordSample(amount, {});
   if (busy_time_ >= tunables_.observation_time && total_bytes_ >= kMinAveragedBytes) {
-    const double rate = link_rate_.GetRate(now).value_or(0);
+    const double rate = link_rate_.GetRate().value_or(0);
     peak_bytes_per_second_ = std::max(peak_bytes_per_second_, rate);
     // The first estimates cover less time, so later ones replace them.
     const bool is_settled = busy_time_ >= kSustainedTimeFactor * tunables_.observation_time;
     sustained_bytes_per_second_ = std::max(is_settled ? sustained_bytes_per_second_ : 0,
-                                           long_link_rate_.GetRate(now).value_or(0));
+                                           long_link_rate_.GetRate().value_or(0));
     link_weight_ = std::clamp(rate * ToSeconds(tunables_.observation_time) / kMinAveragedBytes,
                               kMinLinkWeight, 1.0);
   }
@@ -199,10 +199,10 @@ void LinkScheduler::AdjustBackgroundLimit(const Entry& entry, TimePoint now) {
         kMinIdleBackgroundLimit, kMaxBackgroundLimit);
     return;
   }
-  const double foreground_bytes = std::max(foreground_connection_rate_.GetRate(now),
-                                           recent_foreground_connection_rate_.GetRate(now))
-                                      .value_or(0) *
-                                  ToSeconds(grant_time);
+  const double foreground_bytes =
+      std::max(foreground_connection_rate_.GetRate(), recent_foreground_connection_rate_.GetRate())
+          .value_or(0) *
+      ToSeconds(grant_time);
   if (static_cast<double>(entry.moved_bytes) > kMinSpareSpeedup * foreground_bytes) {
     spare_background_limit_ = std::min(spare_background_limit_ + 1, kMaxSpareBackgroundLimit);
   } else {
