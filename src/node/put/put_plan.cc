@@ -83,9 +83,11 @@ class PutPlanner {
     return state_.may_add_target && copy_count < state_.replica_count + kMaxHedgeCount;
   }
 
-  // The seconds that `target` needs at least.
+  // The seconds that `target` needs at least. Its mean rate hides a stall of the last chunks, which
+  // is expected to last as long again, because TCP doubles its retransmission timeout.
   double GetRemainingSeconds(const TargetState& target) const {
-    return static_cast<double>(GetMissingBytes(target)) / target.estimate.max_rate;
+    return std::max(static_cast<double>(GetMissingBytes(target)) / target.estimate.max_rate,
+                    GetMissingBytes(target) > 0 ? ToSeconds(target.estimate.stall_time) : 0);
   }
 
   bool IsMuchEarlier(double hedge_seconds, const TargetState& target) const {

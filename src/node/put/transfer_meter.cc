@@ -8,7 +8,9 @@ double TransferMeter::RecordSample(const Sample& sample, const PutRates& rates) 
   if (!std::exchange(is_running_, true)) {
     first_ = window_start_ = sample;
     max_queue_length_ = 1;
+    progress_time_ = sample.time;
   }
+  if (sample.copy_bytes > last_.copy_bytes) progress_time_ = sample.time;
   last_ = sample;
   max_queue_length_ = std::max(
       {max_queue_length_, sample.receiver_transfer_count, sample.sender_transfer_count + 1});
@@ -45,6 +47,7 @@ TransferEstimate TransferMeter::GetEstimate(const PutTunables& tunables, TimePoi
            ToSeconds(now - start.time);
   };
   estimate.elapsed_time = now - first_.time;
+  estimate.stall_time = now - progress_time_;
   if (last_.time > first_.time) {
     estimate.mean_rate =
         static_cast<double>(SubtractSaturating(last_.copy_bytes, first_.copy_bytes)) /

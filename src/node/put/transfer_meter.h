@@ -13,7 +13,8 @@ struct TransferEstimate {
   static constexpr double kUnknownRate = std::numeric_limits<double>::infinity();
 
   Duration elapsed_time{};
-  double mean_rate = 0;  // Up to the last sample.
+  Duration stall_time{};  // Since the last chunk, or the first sample.
+  double mean_rate = 0;   // Up to the last sample.
   // Progress counts whole chunks. These upper bounds assume that every transfer is about to
   // complete one, so a low value is evidence.
   double max_rate = kUnknownRate;
@@ -54,6 +55,7 @@ class TransferMeter {
   Sample first_;
   Sample window_start_;
   Sample last_;
+  TimePoint progress_time_;
   uint32_t max_queue_length_ = 1;
 };
 

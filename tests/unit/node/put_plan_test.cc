@@ -152,6 +152,15 @@ TEST_F(PutPlanTest, SlowTargetThatFinishesSoonStartsNoTrial) {
   ExpectNoAction();
 }
 
+TEST_F(PutPlanTest, StallOfTheLastChunkStartsATrial) {
+  TargetState& target = AddLaggingTarget(kLinkRate / 5);
+  target.received_bytes = 127 * kMiB;
+  target.estimate.stall_time = 2s;
+  ExpectNoAction();
+  target.estimate.stall_time = 3s;
+  ExpectAction({kStartTrial, kFirstNode});
+}
+
 TEST_F(PutPlanTest, UnconfirmedReferenceRateStartsATrial) {
   AddLaggingTarget(kLinkRate);
   rates_.confirmation_end_time = now_;
@@ -301,6 +310,11 @@ TEST_F(TransferMeterTest, BoundsAllowForTheChunksInTransit) {
   EXPECT_DOUBLE_EQ(GetEstimate().max_receiver_rate, (4 + 2) * kMiB / 0.2);
   EXPECT_DOUBLE_EQ(GetEstimate().max_rate, (2 + 1) * kMiB / 0.2);
   EXPECT_DOUBLE_EQ(GetEstimate().mean_rate, 2 * kMiB / 0.2);
+}
+
+TEST_F(TransferMeterTest, StallTimeCountsFromTheLastChunk) {
+  for (const int chunk_count : {0, 2, 0, 0}) Advance(chunk_count);
+  EXPECT_EQ(GetEstimate().stall_time, 200ms);
 }
 
 TEST_F(TransferMeterTest, LongFastPeriodDoesNotHideASlowdown) {
