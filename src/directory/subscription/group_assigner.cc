@@ -578,6 +578,11 @@ void GroupAssigner::MoveBacklog(MemberModel& source, const std::vector<BacklogOf
                                                   transfer->second.move_count < kMaxMoveCount);
     const double version_count = std::max(static_cast<double>(offer.version_count), 1.0);
     double source_finish = forecast.compute_backlog;
+    const bool is_large = offer.byte_count >= kMinLargeTransferBytes;
+    // The versions that have yet to arrive do not delay those in the queue.
+    if (is_large && !offer.is_missing)
+      source_finish -=
+          static_cast<double>(source.link().transfers().size()) * forecast.speeds.service_seconds;
     if (is_missing) {
       source_finish =
           std::max(source_finish, std::max(forecast.receive_backlog, ToSeconds(offer.wait_time)) +
@@ -585,17 +590,21 @@ void GroupAssigner::MoveBacklog(MemberModel& source, const std::vector<BacklogOf
     }
     MemberModel* destination = nullptr;
     double min_finish = source_finish;
-    for (auto& [member, other] : ListCandidates(offer.name)) {
+    for (Candidate& candidate : ListCandidates(offer.name)) {
+      auto& [member, other] = candidate;
       ++comparison_count;
       const bool is_polling = member->state().is_waiting || member->state().held_count > 0;
       if (member == &source || other.is_overdue || !is_polling) continue;
       // A second transfer must not take the link from a first one. It also abandons the objects on
       // the source's node, so it waits until the destination would otherwise run out of work.
-      if (offer.byte_count >= kMinLargeTransferBytes &&
-          (other.is_receiving || other.has_queue || other.has_backlog)) {
+      if (is_large && (other.is_receiving || other.has_queue || other.has_backlog)) {
         continue;
       }
       if (offer.is_missing && !other.is_idle) continue;
+      // Between two bursts a member is idle, but the transfer would share its link with the next.
+      if (is_large)
+        AddUpcomingWork(candidate, offer.name,
+                        static_cast<double>(offer.byte_count) * other.speeds.seconds_per_byte);
       if (member->GetOwnSpeeds().service_seconds == 0) {
         other.speeds.service_seconds =
             std::max(other.speeds.service_seconds, assumed_speeds.service_seconds);

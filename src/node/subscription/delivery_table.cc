@@ -220,10 +220,10 @@ Duration DeliveryTable::GetKeepTime() const {
   return std::max(tunables_.averaging_time, 8 * GetUsualHoldTime());
 }
 
-std::vector<std::string> DeliveryTable::TakeOverdueNames() {
+std::vector<std::string> DeliveryTable::TakeOverdueNames(Duration min_hold_time) {
   const TimePoint now = loop_.GetTime();
-  const Duration max_hold_time =
-      FromSeconds(tunables_.overdue_factor * ToSeconds(GetUsualHoldTime()));
+  const Duration max_hold_time = std::max(
+      min_hold_time, FromSeconds(tunables_.overdue_factor * ToSeconds(GetUsualHoldTime())));
   std::vector<std::string> names;
   std::erase_if(withheld_times_, [&](const auto& entry) {
     const auto& [name, withheld_time] = entry;

@@ -82,8 +82,8 @@ class DeliveryTable {
   bool HasWithheldNames() const { return !withheld_times_.empty(); }
   bool IsWithheld(const std::string& name) const { return withheld_times_.contains(name); }
   // Returns the withheld names that a member which polls now seems unable to finish without their
-  // next versions. It keeps them.
-  std::vector<std::string> TakeOverdueNames();
+  // next versions. It keeps them, but none that it has held for less than `min_hold_time`.
+  std::vector<std::string> TakeOverdueNames(Duration min_hold_time);
   // Returns for how long no further handover of a name that it keeps should be tried.
   Duration GetKeepTime() const;
   // False for a while after the member has kept a name, since another handover would time out.

@@ -67,7 +67,11 @@ TimePoint GroupMember::RecordPoll() {
   if (!std::exchange(poll_time_, loop_.GetTime())) delivery_table.DiscardBusyTime();
   if (!delivery_table.HasWithheldNames()) return kNoDeadline;
   if (!loop_.HasPassed(next_overdue_check_time_)) return next_overdue_check_time_;
-  for (const std::string& name : delivery_table.TakeOverdueNames()) {
+  // On a degraded node, the client's own puts delay its acknowledgement.
+  const ClusterView& view = context_.view;
+  const Duration min_hold_time =
+      view.IsDegraded(view.local_node()) ? view.settings().failure_timeout / 2 : Duration();
+  for (const std::string& name : delivery_table.TakeOverdueNames(min_hold_time)) {
     if (SubscriptionChannel* channel = FindChannel(name)) channel->KeepName(name);
     needs_prompt_report_ = true;
     changed_.NotifyAll();

@@ -272,6 +272,32 @@ TEST_F(GroupBalancingTest, BurstLeavesAMemberWhoseSlowLinkIsUnmeasured) {
   RecordProperty("seconds", fmt::format("{:.2f}", ToSeconds(loop_.GetTime() - start_time)));
 }
 
+// Its acknowledgement is late, and the next version is on the other member's node by then.
+TEST_F(GroupBalancingTest, DegradedMemberThatPollsKeepsNoNameForAShortDelay) {
+  StartGroup(2, 5ms);
+  consumers_[0].thread_count = 1;
+  RunBursts(5, 2, 2'500'000);
+  consumers_[0].processing_time = 1500ms;
+  RunBursts(1, 2, 2'500'000);
+  MarkDegraded(consumers_[0].node_index);
+  const size_t event_count = consumers_[0].events.size();
+  ASSERT_GT(event_count, 0);
+  RunBursts(3, 2, 2'500'000);
+  Measure(0);
+  EXPECT_EQ(consumers_[0].events.size(), event_count);
+}
+
+// A burst arrives after 0.8 s, and waits at a member that has become slower. The others are idle
+// until the next burst, beside which a second transfer would take a second.
+TEST_F(GroupBalancingTest, ShortQueueDoesNotMoveToAMemberWhoseBurstIsDue) {
+  StartGroup(4, 0s);
+  for (auto& [node, rate] : link_rates_) rate = 12.5e6;
+  RunBursts(5, 16, 2'500'000);
+  consumers_[0].processing_time = 300ms;
+  RunBursts(10, 16, 2'500'000);
+  EXPECT_LE(Measure(5).worst_seconds, 0.8 + 3 * 0.3 + 0.05);
+}
+
 // The put never reaches the idle member, whose node is in the producer's domain, before it commits.
 TEST_F(GroupBalancingTest, PlanThatHasNotStartedDoesNotKeepAMemberFromTakingABacklog) {
   StartCluster(6, /*shard_count=*/4, /*domain_count=*/4);

@@ -109,6 +109,11 @@ void SubscriptionFixture::SetSuspect(size_t node_index, bool is_suspect) {
   PublishSnapshot();
 }
 
+void SubscriptionFixture::MarkDegraded(size_t node_index) {
+  snapshot_.conditions[GetNodeId(node_index)].stall_percent = 90;
+  PublishSnapshot();
+}
+
 void SubscriptionFixture::CloseStream(const std::string& stream) {
   map_.streams[stream].state = StreamState::kClosed;
   PublishMap();

@@ -81,6 +81,7 @@ class SubscriptionFixture : public testing::Test {
   void StartCluster(size_t node_count, size_t shard_count = 4, size_t domain_count = 4);
   void ChangeLeader(size_t shard_index, size_t node_index);
   void SetSuspect(size_t node_index, bool is_suspect);
+  void MarkDegraded(size_t node_index);
   void CloseStream(const std::string& stream);
   void DeleteStream(const std::string& stream);
 
