@@ -322,11 +322,12 @@ TEST_P(ChunkFetcherTest, TheDetoursOfALateFetchOutlastAFullLinkAndEndAfterARecov
     return seconds;
   };
   fetch_large_object();
-  // For their first second, all connections get less than the rate of a slow path.
-  for (uint32_t source = 2; source < 7; ++source)
-    StartFetch(kReader, StoreObject({source}), {.sources = {NodeId{source}}});
-  // Five paths need 3.2 s, and the other objects 1 s of the link.
-  EXPECT_LT(fetch_large_object(), 4.2);
+  // For the first second, the reader's link gives every connection the same rate.
+  nodes_[kReader].transfer.SetLinkRate(kFullRate / 8);
+  loop_.StartTimer(loop_.MakeDeadline(1s),
+                   [&] { nodes_[kReader].transfer.SetLinkRate(kFullRate); });
+  // Five paths need 3 s for the rest.
+  EXPECT_LT(fetch_large_object(), 4.3);
 
   network_.ClearPathRate(NodeId{1}, NodeId{kReader});
   network_.SetLinkDelay(NodeId{1}, NodeId{kReader}, {});
