@@ -61,6 +61,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Acknowledgements in batches](batched-acknowledgements.md)
 - [Keeping pollers away from a shard](pollers.md)
 - [The assigner follows each transfer's progress](transfer-progress.md)
+- [The tail behind a lossy link](lossy-link-tail.md)
 
 ## Runs and checkpoints (`directory/runs`, `archive`)
 

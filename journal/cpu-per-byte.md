@@ -184,3 +184,18 @@ Sending the request from the data thread while the receiver sleeps (`PostOrRun`)
 
 The paced case on the idle Zen 3, one round in each of two runs: 1.39 and 1.36 CPU-s/GB at 95 and 93 ms, against SST's 0.91 at 245 ms. With two connections and one client thread it took 1.12 at 115 ms,
 which is barely twice as fast as SST and still costs more. The target remains missed.
+
+## Fewer wakeups on such a link
+
+The same hand-off, 12 times for each run, in two alternating rounds at a load average of 160 with a raised scheduling priority. Every variant took 406 to 423 ms. Context switches are those of the whole run.
+
+| Variant | CPU-s/GB | Context switches |
+| --- | --- | --- |
+| Before | 1.62, 1.75 | 26,000, 27,200 |
+| A batch lasts 50 ms for every two connections of its path | 1.54, 1.50 | 23,000, 24,100 |
+| Below 200 MB/s, a connection waits for the rest of its chunk instead of 256 KiB | 1.35, 1.57 | 21,900, 22,000 |
+| **Both** | 1.47, 1.36 | 19,700, 20,300 |
+
+That is 16% less CPU time, of the 25% that would equal release 0.3. Neither change lowers the bytes in flight: the first requests more, and the second holds at most 25 ms of a connection's bytes in its socket.
+Fewer connections would have lowered them, and a transfer's share of a full link too. A path with two connections keeps its batches, so a slow one commits no more bytes than before.
+The paced case runs on loopback, where the batches already have 4 MiB and no connection is that slow, so it gains nothing.

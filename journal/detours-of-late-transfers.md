@@ -60,6 +60,36 @@ They need a round trip of 25 ms and five chunks per second. In that form they sh
 - **Late trials on every slow link.** Their connections delayed a put's chunks, which misled its hedge: a slow producer sent its object twice, and a put to a slow consumer took 14 s instead of 1.5. Hence the condition on the round trip.
 - **Waiting for idle peers,** to spare a saturated network. It also removed the gain.
 
+## With real sockets on one machine
+
+`benchmarks/late_producer.py`: three producers put 300 MB every 5 s to one consumer, on links of 240 MB/s. Each path from the first has a rate limit and a queue of 4 MB, and a TUN device delays the packets to it by 80 ms,
+because the kernel had no netem. Single runs at a load average of 90 to 950 from other jobs. The two last rows had a raised scheduling priority, and the earlier ones had not, so the comparison favors them.
+
+| Code | MB/s of a path | Seconds from the due time to the first producer's acknowledgement, by burst |
+| --- | ---: | --- |
+| No detours | 40 | 31.5, 36.1, 39.3, 42.3 |
+| No late trials | 40 | 13.9, 22.4, 25.7, 28.6 |
+| Late trials | 40 | 5.7, 5.1, 5.2, 4.8 |
+| | 30 | 13.6, 14.3, 14.6, 13.3, 12.6; and 5.7, 5.0, 4.8 |
+| | 50 | 9.0, 13.4, 20.2, 23.4, 22.3; and 5.1, 4.5, 4.9; and 9.1, 9.2, 7.2 |
+| With the changes below | 30 | 5.4, 5.0, 4.7, 4.7, 4.8, 4.9 |
+| | 50 | 8.1, 7.8, 5.8, 4.8, 4.5, 4.4 |
+
+So the trigger fires and gains, but its detours did not last. The direct path gets only 1 to 5 MB/s here, because Reno with a long round trip loses against the other producers at the consumer's queue.
+
+| A trace showed | Change |
+| --- | --- |
+| The next transfer compared each remembered detour with a direct connection every 25 ms, also during slow start and on a full link. It dropped all four within a second, and was late again 2 s afterwards. | They are compared at the end of a transfer, by their mean rates. Simulated, a transfer whose link is full for its first second takes 4.1 s instead of 4.7. |
+| Four detours delivered 6 MB in their probation, which ended in slow start. Beside a direct path of 40 MB/s they would need 6.4. | The probation begins with the first chunk. |
+| A trial that was refused for under five chunks per second tripled the pause each time. | That pause is 1 s. |
+| By reading: relays were ranked by their connections, and a slow producer has two where a fast one has eight. | A survey tells its source that it is late, and that node is the last choice for 30 s. |
+
+Keeping late detours for 30 s while the transfer beat its rate before the trial was also level. It was not kept, because nearly every transfer passes that test, so a false win would relay six more snapshots.
+
+A late source still serves other readers. Simulated, a source at a quarter of the link's rate needs 4.0 s for its own object. A broadcast's reader of a twentieth of that size makes it 4.2 s, at its minimum share.
+A second transfer of the same size from this holder and a fast one makes it 4.5 s. At full size that is 3% of a snapshot for the model, and 0.5% of the snapshots, so neither changed. If late nodes refused a broadcast, a saturated network would send all readers to its two holders.
+
 ## What stands in the way
 
+A consumer that has only received over slow paths knows no higher rate, so nothing is late: one producer alone took 9.3, 13.1 and 17.2 s at 40 MB/s.
 A machine that plain TCP cannot make send its producers' rate falls behind, whatever the path. Only moving its ranks would help.

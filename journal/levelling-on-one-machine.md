@@ -89,7 +89,7 @@ Five alternating runs of 9c1f9fce and of the later code on an idle machine; the 
 | A frozen member | 1.23 to 1.52 | 1.25 to 1.81 |
 | Two zones | 1.37 to 6.52 | 1.71 to 5.37 |
 
-The lossy link and the first burst over slow paths may have become worse. Neither was traced.
+The lossy link and the first burst over slow paths may have become worse. [The lossy link was traced later](lossy-link-tail.md), and had not.
 
 ## Runs of the uneven cases
 
