@@ -71,3 +71,10 @@ seven epochs of 30,000 keys in turns. Figures are thousand reads a second with 2
 
 The second row is within the noise. At a load average of 300, the two halves of the third row took 60 to 66, and 66 to 69. The first epoch remains bound by the reader's node,
 whose one data thread needs 7 µs to fetch and cache a key.
+
+A holder now gathers up to 256 KiB on its data loop, which saves two thread switches. Three alternating runs on the idle Zen 3, of commits that also differ in other ways, show no gain beyond the noise:
+
+| Thousand reads a second | 2,048 keys, first epoch | 2,048 | 256 | 64 |
+|---|---|---|---|---|
+| 5d4f747b | 72, 66, 60 | 117, 98, 103 | 73, 54, 61 | 42, 40, 42 |
+| 1608618b | 79, 67, 72 | 114, 99, 106 | 76, 64, 52 | 53, 49, 39 |

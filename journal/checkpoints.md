@@ -72,7 +72,7 @@ Small objects are read with `GetMany`, which does not know the cut's pins. A res
 replication message and log entry, and a second entry for its history. The data and consensus threads take 70% of the nodes' samples, and no function over 2%. 15 s needs a log entry and a replication message per batch.
 
 The histories and acknowledgements have since been batched, with one entry for up to 512 names of a shard. At a load average near 130, the restore then took 51 s and the checkpoint 14.9 s, so that
-shows no gain in time. Before it, 400,000 names cost about 300 µs of CPU time each, of which the data threads had 34% and the consensus threads 29%. The puts are still single. An idle machine restored a million in 18.3 s, in one run.
+shows no gain in time. Before it, 400,000 names cost about 300 µs of CPU time each, of which the data threads had 34% and the consensus threads 29%. The puts are still single. An idle machine restored a million in 18.3 s, in one run. Three later runs on one took 21.3, 22.4 and 20.4 s, and their checkpoints 9.8, 10.5 and 10.4 s.
 
 **Failure.** With a thousand names in flight, an import of retired names filled a small shard faster than its leader reclaimed them. Those requests now wait for room, as puts do.
 

@@ -101,3 +101,12 @@ Together they halved the heap's share of the nodes' CPU time, from 7.2% to 3.9%;
 | --- | --- | --- | --- |
 | Before | 60.0, 59.5, 56.2 | 44.8, 38.6, 42.3 | 0.71 |
 | After | 55.2, 57.6, 63.5 | 46.3, 43.5, 45.3 | 0.79 (0.71 to 0.84 by round; the target is 0.8) |
+
+A later run on such a machine, with a new space for each pair of runs, did not repeat that ratio:
+
+| Commit | 9 clients | 300 clients | Ratio by round |
+| --- | --- | --- | --- |
+| 5d4f747b | 60.2, 60.4, 63.0 | 44.1, 35.1, 39.0 | 0.73, 0.58, 0.62 |
+| 1608618b | 76.4, 66.0, 59.4 | 40.5, 40.4, 34.0 | 0.53, 0.61, 0.57 |
+
+Under load, a profile with 300 clients still has more time in the timers' heap (4.1% against 0.7%) and in the tasks that they wake, and is otherwise flat. Nothing was changed for it.

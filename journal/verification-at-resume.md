@@ -25,3 +25,5 @@ The result stands in for one verification, the first claim's. A block with any m
 | 1,000,000 | Not run | | 11.5, 15.8, 13.6 s | 50, 48, 51 |
 
 `up` takes 4 to 6 s of the last row. `down` took 10 to 11 s for 300,000 objects against 4 to 7 s before, but only 10 to 16 s for the million; it has not changed, and that was not traced.
+
+On an idle 32-core Zen 3, the million were protected after 8.1, 8.6 and 7.3 s, with 44 to 51 CPU-seconds.
