@@ -6,7 +6,7 @@ When a consumer's link loses 15% of its packets, the worst hand-off exceeded its
 
 ## Causes
 
-Neither: six traced runs had no late trial, and a dropped packet fails no checksum. The earlier code had missed in 2 of 8 runs too. The traces listed every plan, move, hedge and trial, and showed several independent causes.
+Neither: sixteen traced runs started no late detour, and a dropped packet fails no checksum. The earlier code had missed in 2 of 8 runs too. The traces listed every plan, move, hedge and trial, and showed several independent causes.
 
 | Cause | Example | Change |
 | --- | --- | --- |

@@ -12,6 +12,7 @@ the chunk, and nothing else would then find the corruption. A path fails after 1
 | Return the chunk to the front of the queue, and count its attempts | A copy in which every chunk is corrupt would send all chunks in flight 16 times. |
 | **Return it to the back, and count consecutive failures** | Chosen. A chunk that is corrupt at its source costs 16 more chunks. A replica that follows this one waits longer for that chunk. |
 
-A status frame had no checksum, so a damaged one could become another error, or a success. It has one now.
+A status frame had no checksum, so a damaged one could become another error, or a success. It has one now. An independent tester (a model) found that a write with a damaged index
+landed on another chunk, and its put then waited for its whole timeout. A write now carries its index twice, and the client repeats the put.
 
 **Tests.** `OnlyDamagedChunksAreFetchedAgain`, `AFetchFailsEarlyIfEveryChunkIsDamaged`, `DamagedChunkDoesNotEndItsConnection` and `test_damaged_chunks.py`.

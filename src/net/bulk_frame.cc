@@ -32,6 +32,13 @@ std::optional<uint64_t> GetPayloadLimit(BulkFrameType type) {
 }  // namespace
 
 Status ValidateBulkHeader(const BulkHeader& header) {
+  const bool repeats_index =
+      header.type == BulkFrameType::kWriteChunk || header.type == BulkFrameType::kDamagedChunk;
+  if (repeats_index && header.chunk_count != header.chunk_index) {
+    return MakeError(ErrorCode::kCorruption,
+                     "a bulk frame has chunk_index {}, and repeats it as {}", header.chunk_index,
+                     header.chunk_count);
+  }
   const std::optional<uint64_t> limit = GetPayloadLimit(header.type);
   if (limit && header.payload_size <= *limit) return {};
   return MakeError(ErrorCode::kCorruption, "invalid bulk frame of type {} with payload_size {}",

@@ -19,6 +19,7 @@ class TcpBulkConnection : public BulkConnection {
                             .payload_size = static_cast<uint32_t>(data.size()),
                             .object = object.id,
                             .chunk_index = index,
+                            .chunk_count = index,
                             .checksum = checksum};
     return SendBlocking(socket_, {ViewBytes(header), data}, check_stall);
   }

@@ -18,5 +18,14 @@ TEST(BulkFrameTest, DamagedStatusIsNotTakenForAnother) {
   }
 }
 
+TEST(BulkFrameTest, DamagedIndexOfAnUploadIsInvalid) {
+  for (const BulkFrameType type : {BulkFrameType::kWriteChunk, BulkFrameType::kDamagedChunk}) {
+    BulkHeader header{.type = type, .chunk_index = 3, .chunk_count = 3};
+    EXPECT_TRUE(ValidateBulkHeader(header).ok());
+    header.chunk_index = 2;
+    EXPECT_EQ(ValidateBulkHeader(header).code(), ErrorCode::kCorruption);
+  }
+}
+
 }  // namespace
 }  // namespace rostrum
