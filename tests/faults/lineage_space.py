@@ -112,9 +112,14 @@ class LineageSpace:
         return self.put_with_lineage(self.make_lineage(name, inputs))
 
     def put_dependent_output(self, name, inputs, put_with_lineage=None):
-        """A put takes replicas if a shard answers late. Such a version is retired and replaced."""
+        """A put takes replicas if a shard answers late. Such a version is retired and replaced.
+
+        One put must rely on lineage within any 10 s in which the shards commit in time.
+        """
+        last_late_commit_time = time.monotonic()
 
         def put_with_lineage_protection():
+            nonlocal last_late_commit_time
             lineage = self.make_lineage(name, inputs)
             start_time = time.monotonic()
             put = (put_with_lineage or self.put_with_lineage)(lineage)
@@ -124,10 +129,17 @@ class LineageSpace:
             # After a suspicion, workers count only once they have reconnected and reported again.
             had_suspect = any("nodes are suspect" in node.read_log() for node in self.cluster.nodes)
             assert is_late or had_suspect, f"{name} took replicas without a late answer"
+            # Like the pin of an input, a retirement is one commit.
+            start_time = time.monotonic()
             self.retire_version(put)
+            if time.monotonic() - start_time >= LATE_ANSWER_SECONDS:
+                last_late_commit_time = time.monotonic()
+            assert time.monotonic() < last_late_commit_time + 10, f"{name} took replicas for 10 s"
             return None
 
-        put = self.cluster.wait_until(put_with_lineage_protection, 10, f"{name} to rely on lineage")
+        put = self.cluster.wait_until(
+            put_with_lineage_protection, description=f"{name} to rely on lineage"
+        )
         assert put.holders == [self.holder]
         return put
 
