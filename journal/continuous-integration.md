@@ -81,3 +81,33 @@ The plugin made two false leads. pytest's hook for passing assertions formats bo
 And without cached bytecode a recipe's program needed seconds to start. A new producer waits only for a sample that is expected within `failure_timeout`, so its put rightly took replicas.
 
 Not done: starting the process tests beside TSan, or with more than 16 workers. Either would shorten the run, and either loads the cores while tests run in real time.
+
+## The last minute
+
+With a warm compiler cache, `.ci/run` took 922 s: 455 s until the TSan tests ended, and 467 s for `make test`. Two limits were almost equal, so removing either alone would have gained little:
+
+| Limit | Measurement | Change |
+| --- | --- | --- |
+| One test | `FullSpaceTest` runs 12 seeds in 19.7 s, and TSan made one seed 23 times slower, which gives 450 s. 79% of that is in TSan's runtime, with no single cause. | Six tests of two seeds each |
+| The cores | The sanitizers' tests and the linters need 13,000 to 15,000 CPU-s, or at least 410 s of 32 cores. The process tests then use about 9 cores. | The linters have 11 jobs for the whole run, at the lowest priority. TSan has 18 test jobs and ASan 10. |
+
+The process tests keep their 16 workers.
+
+`make check` after a change of one file, with 12 jobs, a raised priority and a load of 120, one run each:
+
+| File | Wall time | CPU time | Tests |
+| --- | --- | --- | --- |
+| `python/rostrum/client.py` | 13 s | 32 s | 134 |
+| `src/store/copy_table.cc` | 36 s | 53 s | 164 |
+| `src/node/node.cc` | 56 s | 150 s | 435 |
+
+## Other machines
+
+| Check | Result |
+| --- | --- |
+| The suite without root, on pairs of cores that other work shared | The C++ tests take 246 s, and the process tests about 115 minutes in all. 186 are skipped. [One failed](bugs/thousand-clients-on-two-cores.md). |
+| A minimal Debian 12 from `debootstrap`, with only `make` | `make deps` installs enough for the demo, the linters and 172 selected tests that run other programs, none of them skipped. |
+| aarch64, cross-compiled, under `qemu-user` 7.2 | 1,518 of 1,519 C++ tests pass, in 21 minutes with 5 jobs. The longest takes 174 s. |
+
+The emulator has two bugs, and a C program of a few lines shows each. It returns 0 from a `recvmsg` without buffers, so the zero-copy sender drained its error queue forever, which had looked like a slow test. That loop now
+uses `recv`. And it aborts when the child of a multi-threaded process starts a thread, which fails `ForkTest.AChildHasItsOwnSessionAndLeavesTheParentIntact`.
