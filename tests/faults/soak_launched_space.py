@@ -5,6 +5,7 @@ pytest collects this file only by its path. fault_rounds.py describes the enviro
 
 import concurrent.futures
 import contextlib
+import itertools
 import shutil
 import threading
 import time
@@ -26,6 +27,7 @@ from fault_rounds import (
     run_successive_round,
 )
 from launched_run import open_launched_run
+from recording_client import check_result
 from versions import check_versions, put_versions
 
 pytestmark = pytest.mark.timeout(900 + 2 * DURATION)
@@ -114,6 +116,9 @@ def test_power_losses(launch_run, disk_directory):
     up_options = {"spill_dir": disk_directory / "spill", "ram": "32MB"}
     run, network = launch_run(up_options, streams=VOLATILE_STREAMS, call_timeout=2)
     client, saved_versions = run.cluster.connect(), []
+    # A pattern omits a name of which a recovery has neither a record nor a copy; see recovery.md.
+    for stream, index in itertools.product(VOLATILE_STREAMS, range(workload.NAMES_PER_STREAM)):
+        check_result(run.client.put(f"{stream}/{index}", step=1))
 
     def run_stop_round(*arguments):
         saved_versions.extend(put_versions(client, f"saved{len(saved_versions)}"))
