@@ -86,8 +86,11 @@ class PutPlanner {
   // The seconds that `target` needs at least. Its mean rate hides a stall of the last chunks, which
   // is expected to last as long again, because TCP doubles its retransmission timeout.
   double GetRemainingSeconds(const TargetState& target) const {
-    return std::max(static_cast<double>(GetMissingBytes(target)) / target.estimate.max_rate,
-                    GetMissingBytes(target) > 0 ? ToSeconds(target.estimate.stall_time) : 0);
+    const uint64_t missing_bytes = GetMissingBytes(target);
+    const bool is_almost_complete =
+        missing_bytes > 0 && missing_bytes <= uint64_t{2} * state_.chunk_size;
+    return std::max(static_cast<double>(missing_bytes) / target.estimate.max_rate,
+                    is_almost_complete ? ToSeconds(target.estimate.stall_time) : 0);
   }
 
   bool IsMuchEarlier(double hedge_seconds, const TargetState& target) const {
