@@ -61,7 +61,9 @@ SST is 1.5 times as fast from C++ as from Python. Against that faster figure, th
 | The longest put | 83, 90, 95 | 692, 781, 213 |
 | Network bytes per byte | 1.03 | 1.21, 1.34, 1.16 |
 
-The aged space misses its target of 1.1. The slowest hand-offs mostly wait in their puts, in arenas that begin with a backlog above the spill threshold. They were not traced.
+The aged space misses its target of 1.1. The slowest hand-offs mostly wait in their puts, in arenas that begin with a backlog above the spill threshold. Four smaller runs on a busy machine showed failed allocations only while that backlog was unwritten, and slow hand-offs in the first three bursts.
+One later run on a1bfbb30, with 16 bursts and no fresh space beside it, had a p50 of 96 ms and a p99 of 162 ms, after a warm-up burst of 466 ms. From the sixth burst on, the bursts' medians were 84 to 103 ms and their worst 108 to 134 ms.
+So the median recovers once the backlog has spilled, and the tail stays about a fifth longer.
 
 | `fan_in_during_repair.py`: 64 readers, and 2 s for one copy | Seconds |
 | --- | --- |
@@ -71,6 +73,17 @@ The aged space misses its target of 1.1. The slowest hand-offs mostly wait in th
 | A put after those | 2.3, 2.5, 2.4 |
 
 The target is 5 s. The repair had ended before the put, so the last row does not test a put during one. The disks are not throttled and no producer runs meanwhile, which is easier than the case in which 0.3 took 11 to 14 s.
+
+| Other cases, on a1bfbb30 | Runs |
+| --- | --- |
+| `acknowledgements.py --versions 50000`, thousands a second: `ack_async`; `ack_many`; `ack` | 31.4, 33.1, 32.2; 27.2, 28.9, 30.1; 1.2, 1.3, 1.2 |
+| `datasets.py`, samples a second of `StreamDataset`: 10,000 names; a million | 8,445, 8,472, 8,047; 8,530, 9,049, 8,143 |
+| `VersionDataset`, whose listing of a million names takes 6.4 to 6.8 s | 23,822, 24,653, 25,936; 24,093, 26,458, 21,338 |
+| `bench fan-in --readers 64`; with 5% frozen; with 5% slow | 1.14; 1.20; 1.16 T |
+| `checkpoint_links.py --link-rate 2000000 --objects 20`, percent of the links: 4; 16; 64 nodes, side by side | 83, 89, 93; 81, 83, 81; 75, 78, 77 |
+| Hand-offs of 2 MB meanwhile, relative to none: 4; 16 nodes (the run of 64 was ended at 170 s) | 7.2, 5.8, 4.5, 1.0; 6.2, 6.1, 2.6, 1.0, 1.0 |
+| With 100 MB/s links, 10 MB objects and 100 MB hand-offs: percent; hand-offs | 89, 89, 89; 1.13, 1.03, 1.00 |
+| `several_adapters.py`, four over one: 100 MB; 10 MB | 3.80, 3.80; 3.81, 3.84, 3.85 |
 
 ## What each change of 0.4 gains and costs
 
