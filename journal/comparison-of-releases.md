@@ -24,6 +24,42 @@ machine, with its columns in turns. Cells list every run. Two machines of this t
 Large objects became 2.3 to 3.5 times as fast, and a failure costs a quarter. **Small objects gained nothing that exceeds the noise.** The [work on their rate](small-put-rate.md)
 and [latency](small-object-latency.md) has probably been offset by what [safety](cost-of-safety.md) added.
 
+## Beside release 0.3
+
+The same script on 66f9ddb and on ca2a8d49. The host withheld the virtual CPUs for about 1 s of each old run, and for 17, 10 and 78 s of the new ones, which also included the many-node cases below.
+
+| | 66f9ddb | ca2a8d49 | Ratio of the medians |
+| --- | --- | --- | ---: |
+| 4 KiB hand-off, p50 in ms | 1.64, 1.55, 1.31 | 1.00, 1.68, 1.36 | 0.88 |
+| 1 MB | 2.45, 2.51, 2.13 | 2.26, 2.50, 2.32 | 0.95 |
+| 30 MB | 6.79, 6.03, 5.95 | 5.99, 6.51, 6.48 | 1.07 |
+| 300 MB | 28.4, 28.0, 28.5 | 28.8, 30.9, 29.0 | **1.02** |
+| Its CPU-s/GB | 0.79, 0.76, 0.81 | 0.89, 0.94, 0.87 | **1.13** |
+| The campaign, p50 in ms | 81, 79, 79 | 88, 90, 87 | **1.11** |
+| Its CPU-s/GB | 1.32, 1.30, 1.35 | 1.34, 1.38, 1.34 | 1.02 |
+| Its worst hand-off through a silent failure, in ms | 137, 134, 140 | 136, 124, 136 | 0.99 |
+| Thousand 1 KiB puts a second | 88, 108, 98 | 94, 88, 55 | 0.90 |
+
+In the bold rows the ranges do not overlap, so the aim that no benchmark is slower than 0.3 is missed. That is the price of [a wakeup for each batch](cpu-per-byte.md#counts-after-the-new-data-path), as far as it was traced.
+The put rate of 55 was not repeated or explained. On an even, fast network 0.4 gains nothing; its gains are on uneven ones:
+
+| `uneven_campaigns.py --jobs 7`: worst hand-off from burst 6, s | 0.3's policies, [on another machine](levelling-on-one-machine.md) | ca2a8d49 | Its first burst |
+| --- | --- | --- | --- |
+| Even links | 1.9 to 2.1 | 0.81, 0.82 | 0.82, 0.82 |
+| Uneven links | 8.6 to 14.3 | 0.93, 0.93 | 1.19, 1.24 |
+| Two zones | 14 to 21 | 1.64, 4.92 | 2.18, 1.84 |
+| Slow paths | 35 to 43 | 0.83, 0.85 | 1.37, 0.85 |
+| Cut paths | 2.0 to 3.7 | 0.81, 0.87 | 0.86, 1.07 |
+| A slow link | 20 to 60 | 1.50, 1.30 | |
+| A lossy link ([more runs](lossy-link-tail.md) had a longer tail) | 15 to 33 | 1.36, 1.31 | |
+| Only small packets | Never finished | 1.34, 1.60 | |
+| Cut from a leader | 0.9 to 4.0 | 0.81, 0.82 | |
+| A throttled node | 2.0 to 2.7 | 1.42, 2.02 | |
+| A frozen member | 12 to 13 | 1.50, 1.55 | |
+| A member is killed, leaves or is slower | 2.0 to 2.5, growing | 0.89 to 0.90 | |
+
+In the 14 first bursts on even links, 15 of 336 snapshots took a second transfer.
+
 ## Beside other systems
 
 Three rounds of `python -m handoff` on the code of 5d4f747b. These are the medians; [handoff.json](../docs/figures/handoff.json) has each round. Ray and the files were left out with several pairs, for time;
@@ -84,6 +120,16 @@ The target is 5 s. The repair had ended before the put, so the last row does not
 | Hand-offs of 2 MB meanwhile, relative to none: 4; 16 nodes (the run of 64 was ended at 170 s) | 7.2, 5.8, 4.5, 1.0; 6.2, 6.1, 2.6, 1.0, 1.0 |
 | With 100 MB/s links, 10 MB objects and 100 MB hand-offs: percent; hand-offs | 89, 89, 89; 1.13, 1.03, 1.00 |
 | `several_adapters.py`, four over one: 100 MB; 10 MB | 3.80, 3.80; 3.81, 3.84, 3.85 |
+
+| Other cases, on ca2a8d49 | Runs |
+| --- | --- |
+| `bench fan-in --readers 300 --size 100MB --link-rate 12.5MB` | 1.47 T, at 5.9 CPU-s/GB; 0.3 needed [3.3](fan-in.md#runs-of-the-fan-in-benchmark) with twice the size and rate |
+| `puts_during_spill.py`, p99 in ms: steady; spill; drain | 2.2, 1.6, 2.2; 6.1, 8.3, 7.4; 24.5, 28.7, 25.1 |
+| A bare sync meanwhile | 0.6, 0.5, 0.6; 2.4, 3.6, 3.8; 16.5, 23.9, 20.3 |
+| `selection_bytes.py`, bytes sent: planes of 3,115,008 bytes across each axis | 3,124,888; 3,128,971; 3,119,297 |
+| A halo of 1,038,336; a box of 4,096 in 8 blocks; a range of 100,000 | 1,041,062; 7,608; 101,431 |
+
+One run of 300 readers with the default 200 MB, on a1bfbb30, was ended after 170 s without a result. Its log was not kept, and the cause is unknown. The run of half that size used 38 GB of RAM and took about 45 s.
 
 ## What each change of 0.4 gains and costs
 
