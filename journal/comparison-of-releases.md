@@ -123,7 +123,7 @@ The target is 5 s. The repair had ended before the put, so the last row does not
 
 | Other cases, on ca2a8d49 | Runs |
 | --- | --- |
-| `bench fan-in --readers 300 --size 100MB --link-rate 12.5MB` | 1.47 T, at 5.9 CPU-s/GB; 0.3 needed [3.3](fan-in.md#runs-of-the-fan-in-benchmark) with twice the size and rate |
+| `bench fan-in --readers 300 --size 100MB --link-rate 12.5MB` | 1.47 T, at 5.9 CPU-s/GB; an earlier release needed [3.3](fan-in.md#runs-of-the-fan-in-benchmark) with twice the size and rate |
 | `puts_during_spill.py`, p99 in ms: steady; spill; drain | 2.2, 1.6, 2.2; 6.1, 8.3, 7.4; 24.5, 28.7, 25.1 |
 | A bare sync meanwhile | 0.6, 0.5, 0.6; 2.4, 3.6, 3.8; 16.5, 23.9, 20.3 |
 | `selection_bytes.py`, bytes sent: planes of 3,115,008 bytes across each axis | 3,124,888; 3,128,971; 3,119,297 |
