@@ -159,6 +159,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [What the fixes of 0.3 cost on the put and get paths](cost-of-the-0.3-fixes.md)
 - [Where the time goes at full size (66f9ddb)](time-at-full-size-0.3.md)
 - [Where the time goes on 50 machines, through faults](time-on-50-machines-through-faults.md)
+- [Where the time goes at full size (9c1f9fce)](time-at-full-size-first-run.md)
 - [Where the time goes at full size](time-at-full-size.md)
 - [Limits beyond the full size](limits-beyond-full-size.md)
 

@@ -55,7 +55,7 @@ A transfer that gets no chunk becomes overdue 2 s later. The minimum share serve
 
 ## The tail at full size
 
-[There](time-at-full-size.md), the last 36 versions took from 18 to 37 s. Two further scenarios of `RepairTimeTest`, which are not committed, looked for that shape (4 seeds each).
+[There](time-at-full-size-first-run.md), the last 36 versions took from 18 to 37 s. Two further scenarios of `RepairTimeTest`, which are not committed, looked for that shape (4 seeds each).
 
 | Beside puts at 40% of a normal link | Half | 90% | Last |
 | --- | --- | --- | --- |
