@@ -51,7 +51,7 @@ Thirteen earlier runs failed: three from the findings below, two from rules that
 | The status frames of the bulk plane had no checksum. | Reading the earlier tester's fixes | Fixed |
 | `up` did not name `recover` when only a shard was lost. | One history | Fixed |
 | After `recover`, `get_step` raises `NotFoundError` for a step that only the lost entries completed. | A single case | Added to the manual |
-| A client library of commit 5d4f747b passes the handshake of b00ab288, since both have wire format 3, and then repeats each TCP upload until its timeout. Releases are refused. | A stale library hung the first ADIOS2 run on b00ab288. That run is not counted. | Open at that commit |
+| A client library of commit 5d4f747b passes the handshake of b00ab288, since both have wire format 3, and then repeats each TCP upload until its timeout. Releases are refused. | A stale library hung the first ADIOS2 run on b00ab288. That run is not counted. | Fixed after that commit |
 
 The earlier tester's fixes were read: frame checksums, the acknowledgement of a step with a lost version, `fill_value`, stalled holders, and node names on new hosts. Apart from the status frames, nothing was found.
 Single cases moved a diskless space to other racks, and to new hosts after a drain and a power loss. Another killed every node at random times during `up`, in 14 spaces.

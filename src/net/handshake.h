@@ -13,7 +13,7 @@
 
 namespace rostrum {
 
-inline constexpr uint32_t kWireFormatVersion = 3;
+inline constexpr uint32_t kWireFormatVersion = 4;
 
 using HandshakeNonce = std::array<std::byte, 24>;
 using HandshakeProof = std::array<std::byte, 32>;
