@@ -174,6 +174,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [An independent check of the new features of 0.4](checks/new-features-0.4.md)
 - [An independent check of link faults and checkpoints in 0.4](checks/link-faults-and-checkpoints-0.4.md)
 - [An independent check of combined faults, damaged packets and diskless hosts in 0.4](checks/combined-faults-0.4.md)
+- [The last independent check of the promises of 0.4](checks/promises-0.4.md)
 - [New seeds of the fault pairs](fault-pair-seeds-of-0.3.md)
 - [The fault tests missed three kinds of bug](checker-cases-for-rollbacks-and-recovery.md)
 - [An independent review of changed tests and exemptions](changed-tests-review.md)

@@ -15,7 +15,7 @@ PANEL_TITLES = {"half": "Half of the hand-offs", "p90": "90%", "last": "The last
 def main() -> None:
     rows_path, image_path = sys.argv[1:]
     rows = json.loads(Path(rows_path).read_text())
-    figure = Figure(figsize=(11, 2.9), layout="constrained")
+    figure = Figure(figsize=(11, 3.4), layout="constrained")
     grid = figure.subplots(1, len(PANEL_TITLES), sharey=True)
     for axes, (key, title) in zip(grid, PANEL_TITLES.items(), strict=True):
         for row in rows:
@@ -23,9 +23,8 @@ def main() -> None:
             color = "#9aa5ad" if row["is_limit"] else "#1f6fb2"
             axes.barh(row["label"], minimum, color=color)
             bars = axes.barh(row["label"], maximum - minimum, left=minimum, color=color, alpha=0.4)
-            qualifier = "over " if key == "last" and row["is_last_open_ended"] else ""
-            axes.bar_label(bars, [f"{minimum} to {qualifier}{maximum}"], padding=3)
-        axes.set_xlim(0, 70 if key == "last" else 13)
+            axes.bar_label(bars, [f"{minimum} to {maximum}"], padding=3)
+        axes.set_xlim(0, 58 if key == "last" else 13)
         axes.set_title(title, fontsize=10)
         axes.set_xlabel("Seconds")
         axes.spines[["top", "right"]].set_visible(False)
