@@ -13,8 +13,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array kObjectSizes{uint64_t{100}, kMaxInlineBytes + 1, kMaxInlineBytes + 1,
-                                  600 * kKiB};
+constexpr std::array kWipedObjectSizes{uint64_t{100}, kMaxInlineBytes + 1, kMaxInlineBytes + 1,
+                                       600 * kKiB};
 constexpr std::array kPutNames{"memory/0", "memory/1"};
 
 class WipeBesideStallSimulator {
@@ -44,7 +44,7 @@ class WipeBesideStallSimulator {
     SimulatedClient client(space_, promises_);
     while (!is_stopping_) {
       client.MoveToHost(space_.DrawHost());
-      const uint64_t size = kObjectSizes[DrawBelow(kObjectSizes.size())];
+      const uint64_t size = kWipedObjectSizes[DrawBelow(kObjectSizes.size())];
       const Status status = co_await client.PutObject(name, size);
       if (status.ok()) {
         const Version version = 1 + DrawBelow(promises_.GetKnownVersion(name));
