@@ -44,7 +44,7 @@ class WipeBesideStallSimulator {
     SimulatedClient client(space_, promises_);
     while (!is_stopping_) {
       client.MoveToHost(space_.DrawHost());
-      const uint64_t size = kWipedObjectSizes[DrawBelow(kObjectSizes.size())];
+      const uint64_t size = kWipedObjectSizes[DrawBelow(kWipedObjectSizes.size())];
       const Status status = co_await client.PutObject(name, size);
       if (status.ok()) {
         const Version version = 1 + DrawBelow(promises_.GetKnownVersion(name));
