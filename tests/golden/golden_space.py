@@ -17,6 +17,7 @@ import rostrum
 from harness import TEST_DIRECTORY, Cluster
 
 GOLDEN_PATHS = sorted(Path(__file__).parent.glob("*.tar.xz"))
+SAVED_LOGS_PATHS = sorted(Path(__file__).parent.glob("saved_logs/*.tar.xz"))
 NODE_COUNT = 3
 # All copies of an archive have one token, so none may listen at an endpoint that it has recorded.
 COPY_ADDRESS = "127.0.0.2"
@@ -24,6 +25,7 @@ GROUPS = ["fast", "slow"]
 # A group takes a snapshot after 4 MiB of log entries.
 SNAPSHOT_PATTERNS = ["group-0/snapshot", "group-1/snapshot", "group-65535/snapshot"]
 OUTPUT_NAMES = ["space", "data", "expected.json", "field.archive", "run.archive", "checkpoint"]
+SAVED_LOGS_OUTPUT_NAMES = ["space", "spill", "expected.json"]
 
 
 def make_bytes(seed, size):
@@ -177,16 +179,23 @@ def check_contents(golden_directory, client, prefix=""):
             client.put(name, b"repeated", sequence=9)
 
 
+def omit_ballast(member):
+    return None if Path(member.name).name.startswith("ballast-") else member
+
+
 def main(output_path):
+    """In the directory saved_logs, the output has a space with --spill-dir and no local files."""
+    has_saved_logs = Path(output_path).parent.name == "saved_logs"
     with tempfile.TemporaryDirectory(dir=TEST_DIRECTORY) as directory:
-        cluster = Cluster(directory, NODE_COUNT, shards=2)
+        spill_directory = Path(directory, "spill") if has_saved_logs else None
+        cluster = Cluster(directory, NODE_COUNT, shards=2, spill_dir=spill_directory)
         try:
             write_space(cluster.start())
         finally:
             cluster.close()
         with tarfile.open(output_path, "x:xz", preset=9) as archive:
-            for name in OUTPUT_NAMES:
-                archive.add(Path(directory, name), name)
+            for name in SAVED_LOGS_OUTPUT_NAMES if has_saved_logs else OUTPUT_NAMES:
+                archive.add(Path(directory, name), name, filter=omit_ballast)
 
 
 if __name__ == "__main__":

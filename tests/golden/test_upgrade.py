@@ -17,6 +17,7 @@ from golden_space import (
     COPY_ADDRESS,
     GOLDEN_PATHS,
     NODE_COUNT,
+    SAVED_LOGS_PATHS,
     check_contents,
     remove_owner,
 )
@@ -91,6 +92,21 @@ def test_a_space_resumes_whole_and_takes_new_versions(stopped_cluster):
     client = cluster.connect("n2")
     check_contents(cluster.directory, client)
     assert client.get("derived/in-log").data == b"new"
+
+
+@pytest.mark.parametrize("path", SAVED_LOGS_PATHS, ids=lambda path: path.name)
+def test_a_space_resumes_whole_from_saved_logs(path, create_cluster):
+    cluster = create_cluster(NODE_COUNT, listen=COPY_ADDRESS)
+    with tarfile.open(path) as archive:
+        archive.extractall(cluster.directory, members=map(remove_owner, archive))
+    # These bind nodes that listened on loopback to the host that wrote the files.
+    shutil.rmtree(cluster.space / "contacts")
+    for node in cluster.nodes:
+        node.options["spill_dir"] = cluster.directory / "spill"
+    start_nodes(cluster)
+    cluster.wait_until_ready()
+    check_contents(cluster.directory, cluster.connect())
+    check_runs_and_event_sequences(cluster.connect())
 
 
 @pytest.mark.parametrize("seed", range(3))
