@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(rostrum VERSION 0.4.0 LANGUAGES C CXX)
+project(rostrum VERSION 0.5.0 LANGUAGES C CXX)
 
 option(ROSTRUM_BUILD_TESTS "Build the C++ tests" ON)
 option(ROSTRUM_UNITY_BUILD "Compile the sources of a directory in batches" ON)

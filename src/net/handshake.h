@@ -13,7 +13,7 @@
 
 namespace rostrum {
 
-inline constexpr uint32_t kWireFormatVersion = 4;
+inline constexpr uint32_t kWireFormatVersion = 5;
 
 using HandshakeNonce = std::array<std::byte, 24>;
 using HandshakeProof = std::array<std::byte, 32>;

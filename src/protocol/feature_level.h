@@ -9,7 +9,7 @@
 namespace rostrum {
 
 // Raise it in each release that stores anything which the previous release must not skip.
-inline constexpr uint32_t kFeatureLevel = 4;
+inline constexpr uint32_t kFeatureLevel = 5;
 
 // Fails with kInvalidArgument if `level`, which `owner` has, exceeds kFeatureLevel.
 Status CheckFeatureLevel(std::string_view owner, uint64_t level);

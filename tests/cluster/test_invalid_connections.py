@@ -44,7 +44,7 @@ def token(shared_cluster):
     return bytes.fromhex((shared_cluster.space / "token").read_text())
 
 
-def make_client_hello(plane, format_version=4):
+def make_client_hello(plane, format_version=5):
     return struct.pack("<4sIQB7x24s", b"RSTM", format_version, 0, plane, bytes(24))
 
 

@@ -180,9 +180,10 @@ enum class ShardRules : uint8_t {
   kRelease3,
   kRelease3Revision2,
   kRelease3Revision3,
-  kRelease4
+  kRelease4,
+  kRelease5
 };
-inline constexpr ShardRules kCurrentShardRules = ShardRules::kRelease4;
+inline constexpr ShardRules kCurrentShardRules = ShardRules::kRelease5;
 
 struct ShardLogEntry {
   // Log time: the sum of the intervals that the shard's leaders have measured on their monotonic
