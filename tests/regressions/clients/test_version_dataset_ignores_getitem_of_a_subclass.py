@@ -1,0 +1,45 @@
+"""A DataLoader silently ignores `__getitem__` of a subclass of VersionDataset.
+
+Trigger: a subclass overrides `__getitem__` to normalize each sample, as is usual in PyTorch.
+`dataset[0]` is normalized, but the batches have the raw values. It needs a DataLoader that calls
+`__getitems__`.
+
+Cause: VersionDataset.__getitems__ (python/rostrum/_version_dataset.py) never calls `__getitem__`.
+"""
+
+import json
+
+import numpy as np
+import pytest
+
+from client_programs import run_system_script
+
+SCRIPT = """
+import json
+from rostrum.torch import VersionDataset
+
+class NormalizedDataset(VersionDataset):
+    def __getitem__(self, index):
+        return super().__getitem__(index) / 100
+
+datasets = {{
+    "subclass": NormalizedDataset(client, "sample/*"),
+    "transform": VersionDataset(client, "sample/*", lambda sample: sample.data / 100),
+}}
+dataset = datasets[{kind!r}]
+assert dataset[1].item() == 1
+print(json.dumps(next(iter(torch.utils.data.DataLoader(dataset, 4))).flatten().tolist()))
+"""
+
+
+def load_batch(start_cluster, kind):
+    cluster = start_cluster(3)
+    client = cluster.connect()
+    for index in range(4):
+        client.put("sample/0", np.array([100.0 * index]))
+    return json.loads(run_system_script(cluster, "torch", SCRIPT.format(kind=kind)))
+
+
+@pytest.mark.xfail(strict=False)
+def test_batch_has_the_samples_of_getitem(start_cluster):
+    assert load_batch(start_cluster, "subclass") == [0, 1, 2, 3]

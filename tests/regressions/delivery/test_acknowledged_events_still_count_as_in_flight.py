@@ -1,0 +1,50 @@
+"""Acknowledged events keep counting against `max_in_flight`, with no fault.
+
+Trigger: a member holds the first version of a name, as for a long task in a thread pool, and
+acknowledges later ones. Meanwhile it registers with the shards again, here because another of its
+streams is deleted. Each acknowledgement that commits during that moment takes a slot until the
+first version is acknowledged. `group show` counts it as unacknowledged.
+
+Cause: the notices in `Subscriber::pending_acks_` end with the registration. `Subscriber::AddPage`
+(src/directory/subscription/subscriber.cc) replaces them with one notice that has only the name's
+floor, so the node's `DeliveryTable` never learns of acknowledgements above that.
+"""
+
+import concurrent.futures
+
+import pytest
+
+from consumer_groups import GROUP, PATTERN, start_queue_cluster
+from events import drain_events
+
+NAME_COUNT = 16
+MAX_IN_FLIGHT = 100 * NAME_COUNT
+OTHER_STREAMS = [f"other{index}" for index in range(40)]
+
+
+def count_free_slots(start_cluster, deletes_other_streams):
+    cluster = start_queue_cluster(start_cluster)
+    client, operator = cluster.connect("n0"), cluster.connect("n1")
+    for index in range(MAX_IN_FLIGHT):
+        client.put_async(f"task/{index % NAME_COUNT}", b"")
+    client.flush()
+    patterns = [PATTERN] + [f"{stream}/*" for stream in OTHER_STREAMS]
+    with (
+        client.subscribe(patterns, group=GROUP, max_in_flight=MAX_IN_FLIGHT) as subscription,
+        concurrent.futures.ThreadPoolExecutor(1) as pool,
+    ):
+        events = [subscription.poll(30) for _ in range(MAX_IN_FLIGHT)]
+        deletions = pool.map(operator.delete_stream, OTHER_STREAMS if deletes_other_streams else [])
+        for event in events:
+            if event.version > 1:
+                event.ack()
+        list(deletions)
+        for index in range(MAX_IN_FLIGHT):
+            client.put_async(f"task/new{index}", b"")
+        client.flush()
+        return len(drain_events(subscription, idle_timeout=5))
+
+
+@pytest.mark.xfail(strict=False)
+def test_every_acknowledgement_frees_a_slot_during_deletions(start_cluster):
+    assert count_free_slots(start_cluster, True) == MAX_IN_FLIGHT - NAME_COUNT

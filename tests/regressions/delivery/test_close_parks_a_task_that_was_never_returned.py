@@ -1,0 +1,53 @@
+"""Closing a TCP member parks a task that no `poll` has ever returned.
+
+Trigger: a worker without a node on its host has `max_deliveries=1`. The download of a large task
+stalls, because its holder pauses for 0.5 s. `poll` returns the next, small task, which the worker
+acknowledges before it closes. The large task is parked, and the next worker ends without it.
+
+Cause: EventStream::TakeLoadedEvent (src/client/event_stream.cc) keeps the maximum of the returned
+events' numbers in `returned_event_count_`, but returns events out of order.
+DeliveryTable::ListCertainDeliveries then counts every lower number as a failed delivery.
+"""
+
+import threading
+
+import pytest
+
+from consumer_groups import GROUP, PATTERN, wait_for_queued_count
+
+OPTIONS = {"group": GROUP, "max_deliveries": 1}
+
+
+def list_unreceived_tasks(start_cluster, pause_seconds):
+    cluster = start_cluster(3)
+    client = cluster.connect("n0")
+    client.create_stream("task", until_consumed=[GROUP], tolerated_failures=0)
+    holder = cluster.add_node()
+    assert cluster.get_holders(holder.connect().put("task/large", bytes(200_000))) == [holder]
+    timers = [
+        threading.Timer(0.15, client.put, ["task/small", b"x"]),
+        threading.Timer(pause_seconds, holder.resume),
+    ]
+    remote_client = cluster.connect("n1", shared_memory=False)
+    with remote_client.subscribe(PATTERN, **OPTIONS) as subscription:
+        wait_for_queued_count(cluster, 1)
+        if pause_seconds:
+            holder.freeze()
+        for timer in timers:
+            timer.start()
+        event = subscription.poll(30)
+        received_names = {event.name}
+        event.ack()
+    for timer in timers:
+        timer.join()
+    client.close_stream("task")
+    with client.subscribe(PATTERN, **OPTIONS) as subscription:
+        for event in subscription:
+            received_names.add(event.name)
+            event.ack()
+    return sorted({"task/large", "task/small"} - received_names)
+
+
+@pytest.mark.xfail(strict=False)
+def test_every_task_reaches_a_worker_after_a_stalled_download(start_cluster):
+    assert list_unreceived_tasks(start_cluster, pause_seconds=0.5) == []

@@ -1,0 +1,36 @@
+"""The nack of an acknowledged event makes the next version arrive twice after a node's restart.
+
+Trigger: the only member receives versions 1 and 2, acknowledges 1, and nacks 1. Its node restarts.
+Version 2, which it still holds, arrives again with a `delivery_count` of 1.
+
+Cause: Subscription::Impl::Nack records the nack whatever the node replies, and
+EventStream::ApplyNacks (src/client/event_stream.cc) lowers the name's position to `version - 1`.
+"""
+
+import pytest
+
+from consumer_groups import GROUP, PATTERN, start_queue_cluster
+from events import drain_events
+
+
+def list_repeats(start_cluster, sends_nack):
+    cluster = start_queue_cluster(start_cluster)
+    client = cluster.connect("n0")
+    for _ in range(2):
+        client.put("task/0", b"x")
+    with client.subscribe(PATTERN, group=GROUP) as subscription:
+        events = [subscription.poll(30), subscription.poll(30)]
+        assert [event.version for event in events] == [1, 2]
+        events[0].ack()
+        assert subscription.poll(1) is None
+        if sends_nack:
+            events[0].nack()
+        assert subscription.poll(1) is None
+        cluster.get_node("n0").restart()
+        repeats = drain_events(subscription, idle_timeout=5)
+    return [(event.version, event.delivery_count) for event in repeats]
+
+
+@pytest.mark.xfail(strict=False)
+def test_nack_of_an_acknowledged_event_repeats_nothing(start_cluster):
+    assert list_repeats(start_cluster, sends_nack=True) == []

@@ -1,0 +1,33 @@
+"""A member receives a version that its group acknowledged earlier, with no fault.
+
+Trigger: any client acknowledges a waiting version, for example to cancel a task, while an earlier
+version of its name is unacknowledged. The member gets a data event for the version, although that
+has retired and a get raises RetiredError.
+
+Cause: `SubscriptionChannel::ApplyBatch` (src/node/subscription/subscription_channel.cc) passes only
+`AckNotice::floor` to `SubscriptionQueue::MarkAcknowledged`, and ignores the notice's own range.
+"""
+
+import time
+
+import pytest
+
+from consumer_groups import GROUP, PATTERN, start_queue_cluster, wait_for_member_counts
+from events import drain_events
+
+
+def receive_after_ack(start_cluster, acknowledged_version):
+    cluster = start_queue_cluster(start_cluster)
+    client = cluster.connect()
+    with client.subscribe(PATTERN, group=GROUP) as subscription:
+        for _ in range(4):
+            client.put("task/0", b"x")
+        wait_for_member_counts(cluster, "queued", [4])
+        client.ack("task/0", acknowledged_version, GROUP)
+        time.sleep(2)
+        return [event.version for event in drain_events(subscription)]
+
+
+@pytest.mark.xfail(strict=False)
+def test_member_skips_an_acknowledged_version_behind_an_unacknowledged_one(start_cluster):
+    assert receive_after_ack(start_cluster, acknowledged_version=3) == [1, 2, 4]

@@ -1,0 +1,48 @@
+"""A member with a thread pool ends while it holds its last task, which is then never retried.
+
+Trigger: the only member of a group passes each task of a closed stream to a thread. Its loop ends
+normally while the task runs, also with `max_in_flight=1`. The nack then succeeds, but the task is
+neither repeated nor parked. No fault is needed.
+
+Cause: SubscriptionFeed::Poll (src/node/subscription/subscription_feed.cc) ends a member that has
+polled past its last event, although the events that it holds can still fail.
+"""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from consumer_groups import GROUP, PATTERN, start_queue_cluster
+
+MAX_DELIVERIES = 3
+
+
+def fail_task(event):
+    time.sleep(0.5)
+    event.nack()
+
+
+def count_attempts(start_cluster, max_in_flight, waits_for_task):
+    client = start_queue_cluster(start_cluster).connect()
+    client.put("task/0", b"x")
+    client.close_stream("task")
+    options = {"max_in_flight": max_in_flight, "ack_timeout": 20, "max_deliveries": MAX_DELIVERIES}
+    futures = []
+    with (
+        client.subscribe(PATTERN, group=GROUP, **options) as subscription,
+        ThreadPoolExecutor(max_in_flight) as pool,
+    ):
+        for event in subscription:
+            futures.append(pool.submit(fail_task, event))
+            if waits_for_task:
+                futures[-1].result()
+        for future in futures:
+            future.result()
+    return len(futures)
+
+
+@pytest.mark.xfail(strict=False)
+@pytest.mark.parametrize("max_in_flight", [1, 4])
+def test_last_task_is_retried_until_it_is_parked(start_cluster, max_in_flight):
+    assert count_attempts(start_cluster, max_in_flight, waits_for_task=False) == MAX_DELIVERIES

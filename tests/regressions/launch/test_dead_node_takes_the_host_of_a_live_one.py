@@ -1,0 +1,44 @@
+"""After an interrupted flush, `up` gives a host to a node that was replaced, and omits a live one.
+
+Trigger: with --spill-dir, the node on h4 is stopped, and a node on h5 replaces it. Later the job
+ends with SIGKILL. The next job has four other hosts.
+
+Cause: ListMovableNames (src/launch/remote_space.cc) ranks the nodes by the modification time of
+their process records. A killed node's record has the time of its start, so the node that stopped
+first counts as one that ran last.
+"""
+
+import time
+
+import pytest
+
+from diskless_site import DISKLESS_OPTIONS, clear_ram, get_host, kill_nodes, start_space
+from harness import wait_until
+
+pytestmark = pytest.mark.parametrize("site", [9], indirect=True)
+
+LAST_NODES = ["h1", "h2", "h3", "h5"]
+
+
+def check_resumed_nodes(site, ends_with_sigkill):
+    ssh_command = site.start_ssh()
+    start_space(site, ssh_command, ["h1", "h2", "h3", "h4"])
+    get_host(site, "h4").run("rostrum", "node", "--stop")
+    wait_until(lambda: "1 dead" in site.login.run("rostrum", "status").stdout)
+    start_space(site, ssh_command, LAST_NODES)
+    time.sleep(3)
+    if ends_with_sigkill:
+        kill_nodes(site, *LAST_NODES)
+    else:
+        site.login.run("rostrum", "down")
+    clear_ram(site)
+
+    options = f"{DISKLESS_OPTIONS} --timeout 15"
+    result = start_space(site, ssh_command, ["h6", "h7", "h8", "h9"], options, check=False)
+    directories = [host.run("ls", "/run/data").stdout for host in site.hosts[5:]]
+    assert sorted(name.split(".")[0] for name in directories) == LAST_NODES, result.stderr
+
+
+@pytest.mark.xfail(strict=False)
+def test_nodes_that_ran_last_get_the_hosts(site):
+    check_resumed_nodes(site, ends_with_sigkill=True)

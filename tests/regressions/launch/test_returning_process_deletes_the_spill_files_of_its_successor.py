@@ -1,0 +1,68 @@
+"""When a cut-off host returns, its old node process deletes the spill files of the node's new one.
+
+Trigger: a host is cut off, and its node is started on a spare host. NFSv4 shares locks, but a
+client's locks expire with its lease (see nfs.recover_lost_locks). The stand-in is the deletion of
+the lock file, which the node's own error message advises. Then the old host is reachable again.
+
+Cause: the old process finds that its name is taken, and flushes its RAM without checking that its
+start marker is still the current one (NodeProcess::RunUntilStopped in src/node/node_process.cc).
+Its file numbers collide. O_EXCL fails, and DiskSpace::RemoveFile (src/store/disk_space.cc) then
+unlinks the file that it has not created.
+"""
+
+import time
+
+import pytest
+
+from diskless_site import NODE_OPTIONS, get_host, get_status, start_space
+from harness import wait_until
+
+PUT_PROGRAM = """
+import rostrum, sys
+client = rostrum.connect()
+for index in range(int(sys.argv[2])):
+    client.put(f"{sys.argv[1]}/{index}", bytes(2_000_000))
+"""
+CHECK_PROGRAM = """
+import rostrum
+client = rostrum.connect()
+for index in range(20):
+    try:
+        client.get(f"single/{index}", version=1)
+    except rostrum.LostError:
+        print(index)
+"""
+
+
+def check_versions_of_the_new_process(site, does_host_return):
+    start_space(site, site.start_ssh(), ["h1", "h2", "h3"])
+    old_host, new_host = get_host(site, "h3"), get_host(site, "h4")
+    old_host.run("python", "-c", PUT_PROGRAM, "early", 6)  # These stay in RAM.
+    site.set_link_state(old_host, "down")
+    wait_until(lambda: "1 dead" in site.login.run("rostrum", "status", check=False).stdout)
+    (lock_path,) = site.directory.glob("spill/h3.*.lock")
+    lock_path.unlink()
+    new_host.run_script(f"rostrum node --detach --name h3 --data-dir /run/data {NODE_OPTIONS}")
+    wait_until(lambda: get_status(site)["survivable_failures"] == 1)
+    site.login.run("rostrum", "stream", "delete", "early")
+
+    # With one replica, only a failure of its holder may lose a version.
+    site.login.run("rostrum", "stream", "create", "single", "--tolerated-failures=0")
+    new_host.run("python", "-c", PUT_PROGRAM, "single", 20)
+    time.sleep(2)
+    files = set(site.directory.glob("spill/h3.*/spill/*.object"))
+    if does_host_return:
+        site.set_link_state(old_host, "up")
+    time.sleep(20)
+
+    deleted_count = len([path for path in files if not path.exists()])
+    lost_indexes = site.login.run("python", "-c", CHECK_PROGRAM).stdout.split()
+    assert (deleted_count, lost_indexes) == (0, []), (
+        f"the new process had no fault, but {deleted_count} of its {len(files)} spill files are "
+        f"deleted, and {len(lost_indexes)} of 20 versions are lost"
+    )
+
+
+@pytest.mark.xfail(strict=False)
+def test_returning_process_leaves_the_files_of_its_successor(site):
+    check_versions_of_the_new_process(site, does_host_return=True)

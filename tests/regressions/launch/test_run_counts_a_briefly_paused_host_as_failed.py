@@ -1,0 +1,61 @@
+"""If a node is suspect for 3 s at a restart, `rostrum run` gives up, or drops its host for good.
+
+Trigger: the stage fails while one node is silent for 3 s. A short network outage causes both at
+once, and can make any number of nodes suspect.
+
+Cause: SelectHosts (src/launch/run/stage_hosts.cc) takes every node that is not ready in one status
+for a failed host, and RunSupervisor::ExecuteRuns repeats without a delay. With a fixed count, srun
+refuses all five attempts within a second. With auto, the whole next run lacks that host.
+"""
+
+import time
+
+import pytest
+
+from harness import wait_until
+from virtual_hosts import NODE_OPTIONS
+
+STAGE_SCRIPT = """
+if [ ! -e started ]; then
+  touch started
+  until [ -e fail ]; do sleep 0.05; done
+  exit 1
+fi
+srun --ntasks="$ROSTRUM_NAME_COUNT" --cpus-per-task=32 hostname
+"""
+
+
+def check_restart(site, name_count, is_paused):
+    site.start_slurm(rack_count=3)
+    run_in_job = site.allocate_job()
+    run_in_job(f"rostrum up --slurm {NODE_OPTIONS}")
+    (site.directory / "stage.sh").write_text(STAGE_SCRIPT)
+    run_in_job(f"""unset SLURM_NTASKS SLURM_NTASKS_PER_NODE; export SLURM_WAIT=0
+        (rostrum run --stream a --name-count {name_count} -- sh stage.sh || true; touch ended) \\
+          > hosts.txt 2> errors.txt &""")
+    wait_until((site.directory / "started").exists)
+
+    status = site.login.run("rostrum", "status").stdout
+    host = next(host for host in site.hosts if f"controller on {host.name}" not in status)
+    (pid,) = host.list_node_pids()
+    if is_paused:
+        host.run("kill", "-STOP", pid)
+    time.sleep(1)
+    (site.directory / "fail").touch()
+    time.sleep(2)
+    host.run("kill", "-CONT", pid)
+
+    wait_until((site.directory / "ended").exists)
+    assert "dead" not in "".join(
+        path.read_text() for path in site.directory.glob("space/logs/*.log")
+    )
+    assert sorted((site.directory / "hosts.txt").read_text().split()) == ["h1", "h2", "h3", "h4"], (
+        "no node has died, but the stage has not resumed on all hosts:\n"
+        + (site.directory / "errors.txt").read_text()
+    )
+
+
+@pytest.mark.xfail(strict=False)
+@pytest.mark.parametrize("name_count", ["4", "auto"])
+def test_stage_resumes_on_every_host_that_has_not_failed(site, name_count):
+    check_restart(site, name_count, is_paused=True)

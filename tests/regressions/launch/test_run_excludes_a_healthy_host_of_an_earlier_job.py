@@ -1,0 +1,35 @@
+"""`rostrum run` excludes a healthy host from every later job, once its node has been removed.
+
+Trigger: no fault. With --spill-dir, the node on h4 is drained in one job. The next job has h4
+again. `up` omits its node, as documented, and the stage needs all four hosts.
+
+Cause: RunSupervisor::FetchStatus (src/launch/run/run_supervisor.cc) keeps the entries with
+was_drained, unlike StatusSource. SelectHosts takes such an entry for a failed host, so srun gets
+--exclude=h4 and refuses every attempt.
+"""
+
+import pytest
+
+from diskless_site import DISKLESS_OPTIONS, NODE_OPTIONS, allocate_hosts, clear_ram
+
+pytestmark = pytest.mark.parametrize("site", [5], indirect=True)
+
+UP_COMMAND = f"rostrum up --slurm {NODE_OPTIONS} {DISKLESS_OPTIONS}"
+
+
+def check_next_job(site, hosts):
+    site.start_slurm(rack_count=1)
+    allocate_hosts(site, "h1,h2,h3,h4")(f"{UP_COMMAND}; rostrum drain h4; rostrum down")
+    clear_ram(site)
+    run_in_job = allocate_hosts(site, ",".join(hosts))
+    run_in_job(UP_COMMAND)
+    result = run_in_job(
+        "rostrum run --stream a --name-count 4 -- srun --ntasks=4 --cpus-per-task=32 hostname",
+        check=False,
+    )
+    assert sorted(result.stdout.split()) == hosts, f"no host has failed, but: {result.stderr}"
+
+
+@pytest.mark.xfail(strict=False)
+def test_stage_uses_a_host_whose_node_an_earlier_job_drained(site):
+    check_next_job(site, ["h1", "h2", "h3", "h4"])

@@ -1,0 +1,27 @@
+"""With SRUN_EXPORT_ENV, the ranks of `rostrum run -- srun` get no ROSTRUM_RUN or start step.
+
+Trigger: no fault. The job sets SRUN_EXPORT_ENV to a list, which by srun(1) overrides
+SLURM_EXPORT_ENV.
+
+Cause: AdaptToSlurm (src/launch/run/stage_process.cc) extends only SLURM_EXPORT_ENV.
+"""
+
+import pytest
+
+from virtual_hosts import NODE_OPTIONS
+
+
+def check_rank_environment(site, variable):
+    site.start_slurm(rack_count=3)
+    run_in_job = site.allocate_job()
+    run_in_job(f"rostrum up --slurm {NODE_OPTIONS}")
+    result = run_in_job(
+        f"{variable}=PATH,ROSTRUM_SPACE rostrum run --stream a --name-count 1 -- "
+        "srun --nodes=1 --ntasks=1 /bin/sh -c 'echo run=$ROSTRUM_RUN'"
+    )
+    assert result.stdout == "run=a:1\n", "the rank has not got ROSTRUM_RUN"
+
+
+@pytest.mark.xfail(strict=False)
+def test_rank_gets_the_run_with_srun_export_env(site):
+    check_rank_environment(site, "SRUN_EXPORT_ENV")

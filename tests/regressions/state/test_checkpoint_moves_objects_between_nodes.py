@@ -1,0 +1,47 @@
+"""A checkpoint sends a third or more of the saved bytes between the nodes.
+
+Trigger: no fault. Names have many retained versions of over 64 KiB, as with a consumer that lags.
+
+Cause: `ReadPinnedObject` (src/archive/object_reading.cc) uses ordinary gets, and
+`GetHandlers` (src/node/session/get_handlers.cc) passes each to `ReadAhead::RecordGet`, also if it
+has a `pinned_input`. After consecutive versions, the node prefetches the following ones, which
+other nodes hold and write.
+"""
+
+import os
+import time
+from pathlib import Path
+
+import pytest
+
+NODE_COUNT = 6
+OBJECT_BYTES = 200_000
+VERSION_COUNT = 1200
+
+pytestmark = pytest.mark.tmpfs
+
+
+def read_loopback_bytes():
+    """The test's network namespace has only this space."""
+    lines = Path("/proc/thread-self/net/dev").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.split()[0] == "lo:")
+
+
+def measure_moved_fraction(start_cluster, name_count):
+    cluster = start_cluster(NODE_COUNT, ram="256MB")
+    clients = [node.connect() for node in cluster.nodes]
+    data = os.urandom(OBJECT_BYTES)
+    for index in range(VERSION_COUNT):
+        clients[index % NODE_COUNT].put_async(f"snapshot/{index % name_count}", data)
+    for client in clients:
+        client.flush()
+    time.sleep(1)
+    initial_bytes = read_loopback_bytes()
+    result = cluster.run_cli("checkpoint", cluster.directory / "checkpoint")
+    assert result.stderr == "", "a worker has failed, which permits transfers"
+    return (read_loopback_bytes() - initial_bytes) / (VERSION_COUNT * OBJECT_BYTES)
+
+
+@pytest.mark.xfail(strict=False)
+def test_checkpoint_of_consecutive_versions_moves_no_object(start_cluster):
+    assert measure_moved_fraction(start_cluster, name_count=NODE_COUNT) < 0.05

@@ -1,0 +1,34 @@
+"""An import into a stream with other settings exits with 0, and retires the archive's versions.
+
+Trigger: no fault. The exported stream was never declared, so it keeps everything. In the new space,
+the stream has been created with a retention condition before the import.
+
+Cause: `StreamRestorer::CheckSettings` and `DeclareStream` (src/archive/stream_restore.cc) compare
+and suspend the target's settings only if `stream.HasSettings()`. The import prints "Copied 10
+versions", while `keep_last` has retired nine of them.
+"""
+
+import pytest
+
+VERSION_COUNT = 10
+
+
+def check_import_is_whole_or_refused(start_cluster, is_declared):
+    cluster = start_cluster(3)
+    client = cluster.connect()
+    if is_declared:
+        client.create_stream("sample")
+    for step in range(VERSION_COUNT):
+        client.put("sample/0", b"data", step=step)
+    cluster.run_cli("export", "sample", path := cluster.directory / "sample.archive")
+    client.delete_stream("sample")
+    client.create_stream("sample", keep_last=1)
+    result = cluster.run_cli("import", path, check=False)
+    versions = [info.version for info in client.list_versions("sample/*")]
+    assert result.returncode != 0 or len(versions) == VERSION_COUNT, (result.stdout, versions)
+
+
+@pytest.mark.xfail(strict=False)
+@pytest.mark.tmpfs
+def test_import_of_an_undeclared_stream_is_whole_or_refused(start_cluster):
+    check_import_is_whole_or_refused(start_cluster, is_declared=False)
