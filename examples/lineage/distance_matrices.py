@@ -54,7 +54,9 @@ def put_frame(producer: rostrum.Client, protection: str) -> tuple[rostrum.Versio
     positions = np.random.default_rng().uniform(0, PARAMETERS["box_length"], (ATOM_COUNT, 3))
     source = producer.put("positions", positions.astype(np.float32))
     distances = compute_distances([producer.get("positions", source.version)], PARAMETERS)
-    lineage = rostrum.Lineage("distances", [("positions", source.version)], PARAMETERS)
+    lineage = rostrum.Lineage(
+        "distances", [("positions", source.version)], PARAMETERS, single_replica=True
+    )
     start_time = time.monotonic()
     info = producer.put(
         f"distances/{protection}", distances, lineage=lineage if protection == "lineage" else None

@@ -78,12 +78,14 @@ struct PutOptions {
   std::optional<int64_t> step;       // The caller's label of the version. A run requires it.
   std::string attributes;            // A JSON object, or empty.
   std::optional<Sequence> sequence;  // Makes the put safe to repeat; see kAlreadyExists.
-  // Lets the version have one replica while its recipe is verified and has enough workers.
-  std::optional<Lineage> lineage;
-  std::optional<RunId> run;  // Defaults to the run that $ROSTRUM_RUN gives for the stream.
+  std::optional<Lineage> lineage;    // Recorded with the version; see `single_replica`.
+  std::optional<RunId> run;          // Defaults to the run that $ROSTRUM_RUN gives for the stream.
   // If set, it is called with the object's checksum once the payload has been copied, and an error
   // aborts the put. It serves a payload that another process can change, such as a mapped file.
   std::function<Status(uint64_t checksum)> verify_source;
+  // Lets `lineage` replace all replicas but one. The version then survives its holder only if the
+  // recipe is deterministic, and a worker survives or restarts. See docs/lineage.md.
+  bool single_replica = false;
 };
 
 // Selects one of an object's named arrays, elements of an array, or a range of a bytes object. Only

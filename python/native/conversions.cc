@@ -16,7 +16,7 @@ nb::object ExportLineage(const std::optional<Lineage>& lineage) {
   return nb::make_tuple(lineage->recipe, inputs, lineage->parameters);
 }
 
-// `value` is None or (recipe, [(name, version)], parameters).
+// `value` is None or (recipe, [(name, version)], parameters, ...).
 std::optional<Lineage> ToLineage(nb::handle value) {
   if (value.is_none()) return std::nullopt;
   Lineage lineage{.recipe = std::string(ToText("recipe", value[0])),
@@ -88,7 +88,8 @@ PutOptions ToPutOptions(nb::handle options) {
           .attributes = std::string(ToText("attrs", options[1])),
           .sequence = ToSequence(options[2]),
           .lineage = ToLineage(options[3]),
-          .run = ToOptionalNumber<RunId>("run", options[4])};
+          .run = ToOptionalNumber<RunId>("run", options[4]),
+          .single_replica = !options[3].is_none() && options[3][3].is(Py_True)};
 }
 
 VersionSelector ToSelector(nb::handle selector) {

@@ -8,10 +8,14 @@ from rostrum.objects import VersionInfo
 _Timeout: TypeAlias = float | None
 # (recipe, [(name, version)], parameters)
 Lineage: TypeAlias = tuple[str, list[tuple[str, int]], str]
+# A Lineage, and single_replica.
+PutLineage: TypeAlias = tuple[str, list[tuple[str, int]], str, bool]
 # (source, origin, number)
 _Sequence: TypeAlias = tuple[int, int, int]
 # (step, attributes, sequence, lineage, run)
-PutOptions: TypeAlias = tuple[int | None, str, int | _Sequence | None, Lineage | None, int | None]
+PutOptions: TypeAlias = tuple[
+    int | None, str, int | _Sequence | None, PutLineage | None, int | None
+]
 # (version, step, newer_than)
 _Selector: TypeAlias = tuple[int | None, int | None, int | None]
 # (name, version, step, size, checksum, attributes, [(node, rack)], lineage, relies_on_lineage, run,

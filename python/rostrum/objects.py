@@ -54,12 +54,15 @@ class Replica:
 class Lineage:
     """How a version was computed: `recipe` applied to the (name, version) pairs in `inputs`.
 
-    `parameters` is stored as JSON.
+    `parameters` is stored as JSON. `single_replica`, which is not stored, lets the recipe replace
+    all replicas of a put but one. The version then survives its holder only if the recipe is
+    deterministic, and a worker survives or restarts.
     """
 
     recipe: str
     inputs: Sequence[tuple[str, int]] = ()
     parameters: Mapping[str, Any] | None = None
+    single_replica: bool = dataclasses.field(default=False, kw_only=True, compare=False, repr=False)
 
 
 @dataclasses.dataclass(slots=True)

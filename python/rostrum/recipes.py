@@ -22,7 +22,7 @@ RecipeFunction: TypeAlias = Callable[[list[Object], dict[str, Any]], Any]
 _logger = logging.getLogger(__name__)
 
 
-def encode_lineage(lineage: Lineage | None) -> _native.Lineage | None:
+def encode_lineage(lineage: Lineage | None) -> _native.PutLineage | None:
     if lineage is None:
         return None
     try:
@@ -31,7 +31,12 @@ def encode_lineage(lineage: Lineage | None) -> _native.Lineage | None:
         raise InvalidArgumentError(
             f"lineage is {lineage!r:.200}; it must be a Lineage with (name, version) inputs"
         ) from error
-    return lineage.recipe, inputs, encode_attributes(lineage.parameters, "parameters")
+    if not isinstance(lineage.single_replica, bool):
+        raise InvalidArgumentError(
+            f"single_replica is {lineage.single_replica!r:.200}; it must be True or False"
+        )
+    parameters = encode_attributes(lineage.parameters, "parameters")
+    return lineage.recipe, inputs, parameters, lineage.single_replica
 
 
 def start_recipe_thread(

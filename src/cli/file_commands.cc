@@ -71,6 +71,11 @@ void AddPutCommand(CLI::App& app) {
   command.add_option("--parameters", arguments->lineage.parameters, "Parameters of the recipe")
       ->type_name("JSON")
       ->needs(recipe);
+  command
+      .add_flag("--single-replica", arguments->options.single_replica,
+                "Keep one replica. The version then survives its holder only if the recipe is "
+                "deterministic, and a worker survives or restarts")
+      ->needs(recipe);
   command.add_flag("--json", arguments->json, "Print the committed version as JSON");
   SetClientAction(command, [arguments, recipe](Client& client, const CallOptions& call) -> Status {
     for (const auto& [name, version] : arguments->inputs)

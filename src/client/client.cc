@@ -5,6 +5,7 @@
 #include "client/client_impl.h"
 #include "client/get/batch_get.h"
 #include "client/get/object_loader.h"
+#include "client/memory/element_padding.h"
 #include "client/name_states.h"
 #include "client/pattern_check.h"
 #include "client/version_scans.h"
@@ -105,7 +106,9 @@ Status ChangeStream(Client::Impl& impl, std::string_view stream,
 Result<std::unique_ptr<client::PutOperation>> CreatePut(Client::Impl& impl, std::string_view name,
                                                         const Payload& payload,
                                                         const PutOptions& options) {
-  const Result<client::EncodedPayload> encoded = client::EncodePayload(payload);
+  Result<client::EncodedPayload> encoded = client::EncodePayload(payload);
+  if (encoded.ok() && options.single_replica && client::HasElementPadding(encoded->arrays))
+    encoded = client::CopyWithClearedPadding(*encoded);
   ROSTRUM_RETURN_IF_ERROR(encoded);
   auto put = client::PutOperation::Create(impl.GetSession(), name, *encoded, options);
   if (put.ok()) (*put)->EnterOrder();

@@ -8,6 +8,7 @@
 #include "client/background_thread.h"
 #include "client/client_impl.h"
 #include "client/get/object_loader.h"
+#include "client/memory/element_padding.h"
 #include "protocol/input_identity.h"
 #include "protocol/names.h"
 
@@ -195,12 +196,17 @@ Status RecipeWorker::Impl::SubmitOutput(const Payload& output) {
   const std::optional<RecipeJob> job = running_job_;
   lock.unlock();
   if (!job) return {};
-  const Result<client::EncodedPayload> payload = client::EncodePayload(output);
+  Result<client::EncodedPayload> payload = client::EncodePayload(output);
+  uint64_t checksum = payload.ok() ? ComputePayloadChecksum(*payload) : 0;
+  // A put clears the padding, but that of a release before 0.5 stored it as the recipe left it.
+  if (payload.ok() && checksum != job->checksum && client::HasElementPadding(payload->arrays)) {
+    payload = client::CopyWithClearedPadding(*payload);
+    if (payload.ok()) checksum = ComputePayloadChecksum(*payload);
+  }
   if (!payload.ok()) {
     FinishJob(JobOutcome::kFailed, payload.status().message());
     return payload.status();
   }
-  const uint64_t checksum = ComputePayloadChecksum(*payload);
   if (checksum != job->checksum || payload->size != job->output.size) {
     FinishJob(
         JobOutcome::kMismatch,

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <mutex>
+#include <optional>
 
 #include "protocol/records.h"
 
@@ -15,8 +16,12 @@ class VersionChecksums {
   InputChecksums FindInputChecksums(const Lineage& lineage) const;
 
  private:
-  // By a hash of the name and version. A collision only makes an output take replicas.
-  using ChecksumMap = boost::unordered_flat_map<uint64_t, uint64_t>;
+  // By a hash of the name and version. A collision only makes an output take replicas. The value is
+  // empty once a key has had two fingerprints, since an output can stem from either version.
+  using ChecksumMap = boost::unordered_flat_map<uint64_t, std::optional<uint64_t>>;
+
+  // Returns null for an unknown key.
+  const std::optional<uint64_t>* FindFingerprint(uint64_t key) const;
 
   mutable std::mutex mutex_;
   ChecksumMap recent_checksums_;

@@ -132,6 +132,7 @@ struct RegenerateRequest {
   std::set<WorkerId> mismatched_workers;  // From the last result. They do not run the job again.
   // Concurrent requests with one id share a success. A new id asks for another execution.
   std::optional<uint64_t> attempt_id;
+  bool is_stream_failing = false;  // No worker could run the stream's last regeneration.
 };
 
 // Offers an output as a sample, which a worker on another node may recompute.

@@ -43,7 +43,7 @@ struct RecipeStatus {
   uint32_t worker_count = 0;
   uint32_t worker_domain_count = 0;     // Of the workers that reproduce some stream's outputs.
   bool is_discovering_workers = false;  // The counts may be too low, as after an election.
-  bool has_regenerations = false;       // Some are queued or running.
+  bool has_regenerations = false;       // Some are queued or running, and may succeed.
   // From the shards of the outputs.
   uint64_t dependent_count = 0;
   uint64_t regeneration_count = 0;

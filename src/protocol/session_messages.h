@@ -91,7 +91,8 @@ struct PutHeader {
   SequenceSource sequence_source;                 // Of `sequence`.
   RegenerationOptions regeneration;               // With `regenerated_object`.
   std::optional<Version> restored_version;        // See CommitRequest.
-  InputChecksums input_checksums;                 // With `lineage`.
+  InputChecksums input_checksums;                 // With `single_replica`.
+  bool single_replica = false;                    // With `lineage`. See PutOptions.
 };
 
 struct PutReply {

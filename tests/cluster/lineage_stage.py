@@ -50,7 +50,9 @@ class LineageStage:
         name, parameters = f"{self.stream}/{suffix}", {"step": step, "size": size}
         data = compute_output(self.code, self.stream.encode(), parameters)
         self._expected_outputs[name, step] = hashlib.sha256(data).digest()
-        lineage = rostrum.Lineage(RECIPE, [(self._seed.name, self._seed.version)], parameters)
+        lineage = rostrum.Lineage(
+            RECIPE, [(self._seed.name, self._seed.version)], parameters, single_replica=True
+        )
         return producer.put_async(name, data, step=step, lineage=lineage)
 
     def put_probe(self, producer):

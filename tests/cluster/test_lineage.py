@@ -27,7 +27,9 @@ def put_dependent_output(cluster, function, input_data, worker_nodes=("n1", "n2"
     data = function([client.get("input/0")], {})
 
     def put_output():
-        info = producer.put("output", data, lineage=rostrum.Lineage("expand", [("input/0", 1)]))
+        info = producer.put(
+            "output", data, lineage=rostrum.Lineage("expand", [("input/0", 1)], single_replica=True)
+        )
         return info if info.protection == "lineage" else None
 
     info = cluster.wait_until(put_output, description="a put to rely on lineage")
@@ -83,7 +85,11 @@ def test_blocked_sample_leaves_a_worker_for_regeneration(cluster):
     producer = cluster.connect("n6")
 
     def offer_sample():
-        producer.put("output", input_data * 3, lineage=rostrum.Lineage("expand", [("input/0", 1)]))
+        producer.put(
+            "output",
+            input_data * 3,
+            lineage=rostrum.Lineage("expand", [("input/0", 1)], single_replica=True),
+        )
         return blocked_threads
 
     is_unblocked.clear()
@@ -111,7 +117,7 @@ def test_sample_yields_to_the_regeneration_of_its_input(cluster):
     input_data = os.urandom(200_000)
     info = put_dependent_output(cluster, repeat_bytes, input_data, worker_nodes=["n1"])
     client.create_stream("derived", keep_last=1)
-    lineage = rostrum.Lineage("expand", [(info.name, info.version)])
+    lineage = rostrum.Lineage("expand", [(info.name, info.version)], single_replica=True)
 
     def offer_sample_until_regenerated():
         client.put("derived", input_data * 9, lineage=lineage)
@@ -139,4 +145,4 @@ def test_arrays_regenerate(cluster):
 def test_invalid_input_reference_is_rejected(shared_cluster, inputs):
     client = shared_cluster.connect()
     with pytest.raises(rostrum.InvalidArgumentError):
-        client.put("output/0", b"x", lineage=rostrum.Lineage("expand", inputs))
+        client.put("output/0", b"x", lineage=rostrum.Lineage("expand", inputs, single_replica=True))

@@ -97,7 +97,9 @@ class LineageSpace:
             "step": step,
             "input_digest": compute_digest(generate_payload(put.name, put.step) for put in inputs),
         }
-        return rostrum.Lineage(RECIPE, [(put.name, put.version) for put in inputs], parameters)
+        return rostrum.Lineage(
+            RECIPE, [(put.name, put.version) for put in inputs], parameters, single_replica=True
+        )
 
     def put_input(self, name=None, client=None):
         name = name or f"input/{next(self._counter)}"

@@ -148,7 +148,7 @@ def put_output_with_cli(space, path, lineage):
     name, step = parameters["name"], parameters["step"]
     path.write_bytes(generate_payload(name, step))
     options = [f"--node={space.holder.name}", f"--step={step}", f'--attrs={{"step": {step}}}']
-    options += [f"--recipe={RECIPE}", f"--parameters={json.dumps(parameters)}"]
+    options += [f"--recipe={RECIPE}", f"--parameters={json.dumps(parameters)}", "--single-replica"]
     for source_name, source_version in lineage.inputs:
         options += ["--input", source_name, source_version]
     fields = {"name": name, "step": step, "details": {"has_sequence": False}}

@@ -29,7 +29,9 @@ def test_chain_regenerates_although_its_inputs_retire(start_cluster, start_run, 
 
     def put_output(name, inputs):
         parameters = {"name": name, "step": next(steps)}
-        record = producer.put(**parameters, lineage=rostrum.Lineage("chain", inputs, parameters))
+        record = producer.put(
+            **parameters, lineage=rostrum.Lineage("chain", inputs, parameters, single_replica=True)
+        )
         return (name, record["version"]) if record.get("kind") == "lineage" else None
 
     sources = [(f"source/{index}", 1) for index in range(6)]

@@ -128,7 +128,7 @@ def write_derived_versions(role, stopped):
             if record["result"] == "ok":
                 parameters = {"name": role.choose_name([LINEAGE_STREAM]), "step": step}
                 inputs = [(record["name"], record["version"])]
-                lineage = rostrum.Lineage("regenerate", inputs, parameters)
+                lineage = rostrum.Lineage("regenerate", inputs, parameters, single_replica=True)
                 record = role.client.put(**parameters, lineage=lineage)
     recipe_client.close(timeout=3)  # It would otherwise wait 60 s for the replicas of lost outputs.
 

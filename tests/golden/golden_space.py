@@ -88,7 +88,7 @@ def put_objects(client, suffix):
         client.put(f"model/{suffix}", make_bytes(step, 300_000), step=step)
     for index in range(100):
         client.put(f"label/{suffix}", make_bytes(index, 900 + index))
-    lineage = rostrum.Lineage("reverse", [(name, 3)])
+    lineage = rostrum.Lineage("reverse", [(name, 3)], single_replica=True)
     derived_versions = []
     while not derived_versions or derived_versions[-1].protection != "lineage":
         derived_versions.append(client.put(f"derived/{suffix}", payloads[2][::-1], lineage=lineage))

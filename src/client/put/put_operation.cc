@@ -33,6 +33,8 @@ Result<std::unique_ptr<PutOperation>> PutOperation::Create(std::shared_ptr<Sessi
   ROSTRUM_RETURN_IF_ERROR(ValidateName(name));
   ROSTRUM_RETURN_IF_ERROR(ValidateAttributes(options.attributes));
   if (options.lineage) ROSTRUM_RETURN_IF_ERROR(ValidateLineage(*options.lineage));
+  if (options.single_replica && !options.lineage)
+    return Status(ErrorCode::kInvalidArgument, "single_replica requires lineage");
   if (payload.size > kMaxObjectBytes) {
     return MakeError(ErrorCode::kInvalidArgument, "data has {} bytes; the limit is {}",
                      payload.size, kMaxObjectBytes);
@@ -42,8 +44,9 @@ Result<std::unique_ptr<PutOperation>> PutOperation::Create(std::shared_ptr<Sessi
   session::PutHeader header{.name = std::string(name),
                             .size = payload.size,
                             .metadata = {payload.kind, options.step, options.attributes, *run},
-                            .lineage = options.lineage};
-  if (options.lineage) {
+                            .lineage = options.lineage,
+                            .single_replica = options.single_replica};
+  if (options.lineage && options.single_replica) {
     header.input_checksums = session->version_checksums.FindInputChecksums(*options.lineage);
   }
   if (options.sequence) {

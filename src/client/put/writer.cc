@@ -1,6 +1,7 @@
 #include <mutex>
 
 #include "client/client_impl.h"
+#include "client/memory/element_padding.h"
 
 namespace rostrum {
 
@@ -31,10 +32,14 @@ class Writer::Impl {
   }
 
   MutableByteView data() const { return data_; }
+  void ClearPaddingAtCommit(std::vector<client::StoredArray> arrays) {
+    padded_arrays_ = std::move(arrays);
+  }
 
   Result<VersionInfo> Commit(client::CallContext& call) {
     std::unique_lock lock(mutex_);
     const std::unique_ptr<client::PutOperation> put = std::move(put_);
+    if (put) client::ClearElementPadding(padded_arrays_, region_.bytes);
     const Status detach_status = put ? DetachMapping() : Status();
     lock.unlock();
     if (!put) {
@@ -97,6 +102,7 @@ class Writer::Impl {
   std::optional<SharedCopy> shared_copy_;      // Set while `region_` maps the arena.
   client::MemoryRegion region_;
   MutableByteView data_;
+  std::vector<client::StoredArray> padded_arrays_;
   client::ForkGuard fork_guard_{mutex_, {.in_child = [this] { DetachFromParent(); }}};
 };
 
@@ -118,6 +124,7 @@ Result<Writer> Client::Allocate(std::string_view name, const ArrayView& layout,
   ROSTRUM_RETURN_IF_ERROR(put);
   auto writer = std::make_shared<Writer::Impl>(impl_, std::move(*put));
   ROSTRUM_RETURN_IF_ERROR(writer->AllocateMemory(*encoded, context));
+  if (options.single_replica) writer->ClearPaddingAtCommit(encoded->arrays);
   return Writer(std::move(writer));
 }
 

@@ -36,8 +36,8 @@ Task<Status> PutOperation::Reserve(TimePoint deadline) {
       .name = header_.name, .size = header_.size, .chunk_size = ChooseChunkSize(header_.size)};
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(object_));
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateStoredAttributes(header_.metadata.attributes));
-  if (header_.lineage) {
-    ROSTRUM_CO_RETURN_IF_ERROR(ValidateLineage(*header_.lineage));
+  if (header_.lineage) ROSTRUM_CO_RETURN_IF_ERROR(ValidateLineage(*header_.lineage));
+  if (header_.lineage && header_.single_replica) {
     const RecipeAssessment assessment =
         co_await AssessRecipe(services_, header_.name, header_.lineage->recipe, header_.id.client);
     relies_on_lineage_ = assessment != RecipeAssessment::kInsufficient;
@@ -252,7 +252,8 @@ Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoin
                              .replicas = std::move(reply->replicas),
                              .lineage = header_.lineage,
                              .relies_on_lineage = reply->relies_on_lineage};
-  if (header_.lineage) OfferSample(services_, MakeSample(services_, header_, object_, checksum));
+  if (header_.lineage && header_.single_replica)
+    OfferSample(services_, MakeSample(services_, header_, object_, checksum));
   co_return session::PutReply{.info = MakeVersionInfo(services_.view.map(), record),
                               .map_epoch = services_.view.map().epoch};
 }

@@ -20,7 +20,7 @@ def test_put_that_commits_after_its_workers_closed_survives_one_failure(start_cl
     client, producer = cluster.connect("n0"), cluster.connect("n4")
     client.put("input/0", np.frombuffer(os.urandom(100_000), "u1"))
     expected = tile_input([client.get("input/0")], {})
-    lineage = rostrum.Lineage("tile", [("input/0", 1)])
+    lineage = rostrum.Lineage("tile", [("input/0", 1)], single_replica=True)
     put_until_lineage(cluster, producer, "output/0", expected, lineage)
 
     def close_workers():

@@ -82,7 +82,11 @@ def test_input_of_a_recipe_sample_is_no_read_of_its_client(cluster):
         return bytes(inputs[0].data) * 200
 
     def put_output():
-        producer.put("output", bytes(200_000), lineage=rostrum.Lineage("expand", [("field/0", 1)]))
+        producer.put(
+            "output",
+            bytes(200_000),
+            lineage=rostrum.Lineage("expand", [("field/0", 1)], single_replica=True),
+        )
         return has_run_recipe.wait(0.3)
 
     client.register_recipe("expand", expand_input)

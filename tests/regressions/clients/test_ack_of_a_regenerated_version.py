@@ -16,7 +16,9 @@ def test_acknowledgement_consumes_a_read_version(start_cluster):
 
     def put_output(name):
         return workers[6].put(
-            name, b"seed" * 30000, lineage=rostrum.Lineage("expand", [("input", 1)])
+            name,
+            b"seed" * 30000,
+            lineage=rostrum.Lineage("expand", [("input", 1)], single_replica=True),
         )
 
     cluster.wait_until(lambda: put_output("field/warmup").protection == "lineage")

@@ -36,7 +36,9 @@ def test_worker_continues_after_a_nonstandard_exception(start_cluster, tmp_path)
     worker = spawn_process([program], env=make_environment(cluster.space))
 
     def put_and_check_exit():
-        client.put("output", b"seed", lineage=rostrum.Lineage("copy", [("input", 1)]))
+        client.put(
+            "output", b"seed", lineage=rostrum.Lineage("copy", [("input", 1)], single_replica=True)
+        )
         return worker.poll() is not None
 
     try:

@@ -48,7 +48,7 @@ def test_exiting_worker_runs_a_recipe_that_uses_an_executor(start_cluster, has_t
     client, producer = cluster.connect("n0"), cluster.connect("n4")
     data = os.urandom(200_000)
     client.put("input", data)
-    lineage = rostrum.Lineage("repeat", [("input", 1)])
+    lineage = rostrum.Lineage("repeat", [("input", 1)], single_replica=True)
     with (
         spawn_process([*command, "n1", str(has_thread)], **options) as first,
         spawn_process([*command, "n2", str(has_thread)], **options) as second,
@@ -91,7 +91,10 @@ def test_worker_serves_while_an_executor_task_outlives_the_main_thread(start_clu
     command = [sys.executable, "-c", WORKER_WITH_A_LAST_TASK]
     client = cluster.connect("n0")
     client.put("input", b"")
-    producer, lineage = cluster.connect("n4"), rostrum.Lineage("zeros", [("input", 1)])
+    producer, lineage = (
+        cluster.connect("n4"),
+        rostrum.Lineage("zeros", [("input", 1)], single_replica=True),
+    )
     with (
         spawn_process([*command, "n1"], **options) as first,
         spawn_process([*command, "n2"], **options) as second,

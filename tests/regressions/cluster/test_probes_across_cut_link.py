@@ -52,7 +52,7 @@ def test_version_of_restarted_holder_is_regenerated(cluster, network, holder):
         network.connect(node).register_recipe("copy", copy_input)
     client, producer = network.connect(workers[0]), network.connect(holder)
     client.put("input/0", DATA)
-    lineage = rostrum.Lineage("copy", [("input/0", 1)])
+    lineage = rostrum.Lineage("copy", [("input/0", 1)], single_replica=True)
     cluster.wait_until(
         lambda: producer.put("output/0", DATA, lineage=lineage).protection == "lineage"
     )

@@ -27,7 +27,7 @@ def test_check_ignores_recreated_input(start_cluster):
 
     workers = start_workers()
     producer.put("input/0", b"first")
-    lineage = rostrum.Lineage("reverse", [("input/0", 1)], {"input": "first"})
+    lineage = rostrum.Lineage("reverse", [("input/0", 1)], {"input": "first"}, single_replica=True)
     producer.put("output/0", b"first"[::-1], lineage=lineage)
     wait_until(lambda: len(executions) >= len(workers), 30, "the checks of the first workers")
     for worker in workers:

@@ -24,7 +24,7 @@ def test_version_is_lost_if_every_worker_hangs(start_cluster):
     client = cluster.connect("n0")
     input_data = os.urandom(100_000)
     client.put("input/0", input_data)
-    lineage = rostrum.Lineage("expand", [("input/0", 1)])
+    lineage = rostrum.Lineage("expand", [("input/0", 1)], single_replica=True)
     info = put_until_lineage(cluster, cluster.connect("n4"), "output/0", input_data * 3, lineage)
     is_finished.wait(1)  # The last sample ends.
     is_failing.set()

@@ -8,7 +8,7 @@ import pytest
 import rostrum
 from recipes import put_until_lineage, repeat_bytes
 
-LINEAGE = rostrum.Lineage("expand", [("input/0", 1)])
+LINEAGE = rostrum.Lineage("expand", [("input/0", 1)], single_replica=True)
 
 
 def test_producer_that_puts_during_another_sample_is_sampled(start_cluster):
@@ -26,7 +26,9 @@ def test_producer_that_puts_during_another_sample_is_sampled(start_cluster):
     client, first_rank, second_rank = (cluster.connect("n0") for _ in range(3))
     client.put("input/0", b"a")
     put_until_lineage(cluster, client, "output/0", b"aaa", LINEAGE)
-    blocking_lineage = rostrum.Lineage("expand", LINEAGE.inputs, {"blocks": True})
+    blocking_lineage = rostrum.Lineage(
+        "expand", LINEAGE.inputs, {"blocks": True}, single_replica=True
+    )
     try:
         first_rank.put("output/1", b"aaa", lineage=blocking_lineage)
         assert is_running.wait(60)
@@ -51,7 +53,7 @@ def test_first_output_of_other_code_survives_an_immediate_failure(start_cluster)
 
 
 @pytest.mark.xfail(
-    reason="only samples of a verified producer are recomputed",
+    reason="with single_replica, only samples of a verified producer are recomputed",
     raises=rostrum.LostError,
     strict=False,
 )
@@ -80,5 +82,6 @@ def test_output_of_a_recreated_input_takes_replicas(start_cluster):
     client.put("input/0", os.urandom(1000))
     for writer in (producer, cluster.connect("n3")):
         assert writer.put("output/0", output, lineage=LINEAGE).protection == "replicas"
+    producer = cluster.connect("n3")
     output = repeat_bytes([producer.get("input/0")], {})
     put_until_lineage(cluster, producer, "output/0", output, LINEAGE)

@@ -26,7 +26,7 @@ def test_regeneration_overtakes_a_blocked_put_of_the_same_name(start_cluster):
         input_data = os.urandom(100_000)
         consumer.put("input/0", input_data)
         consumer.create_stream("output", until_consumed=["analysis"], max_bytes=500_000)
-        lineage = rostrum.Lineage("expand", [("input/0", 1)])
+        lineage = rostrum.Lineage("expand", [("input/0", 1)], single_replica=True)
         info = put_until_lineage(
             cluster, cluster.connect("n4"), "output/0", input_data * 3, lineage
         )

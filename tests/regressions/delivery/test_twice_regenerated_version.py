@@ -18,7 +18,7 @@ def expand_input(inputs, _parameters):
 
 def put_with_lineage(cluster, producer):
     def put_output():
-        lineage = rostrum.Lineage("expand", [("input/0", 1)])
+        lineage = rostrum.Lineage("expand", [("input/0", 1)], single_replica=True)
         info = producer.put("output/0", INPUT_DATA * REPEAT_COUNT, lineage=lineage)
         if info.protection == "lineage":
             return info

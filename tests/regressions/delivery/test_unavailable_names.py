@@ -25,7 +25,7 @@ def test_readable_name_is_not_delayed(start_cluster, case):
         cluster.connect(node).register_recipe("zeros", compute_output)
     client, producer = cluster.connect("n0"), cluster.connect("n6")
     client.put("input/0", b"input")
-    lineage = rostrum.Lineage("zeros", [("input/0", 1)])
+    lineage = rostrum.Lineage("zeros", [("input/0", 1)], single_replica=True)
     cluster.wait_until(
         lambda: producer.put("output/warmup", bytes(size), lineage=lineage).protection == "lineage"
     )

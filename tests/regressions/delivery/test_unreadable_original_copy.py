@@ -19,7 +19,7 @@ def test_original_copy_restores_the_version_after_read_errors(create_cluster, fa
         worker.register_recipe("expand", repeat_bytes)
     input_data = os.urandom(12_000_000)
     cluster.connect("n0").put("input/0", input_data)
-    lineage = rostrum.Lineage("expand", [("input/0", 1)])
+    lineage = rostrum.Lineage("expand", [("input/0", 1)], single_replica=True)
     info = put_until_lineage(cluster, first_holder.connect(), "output/0", input_data * 3, lineage)
     assert cluster.get_holders(info) == [first_holder]
 

@@ -30,7 +30,7 @@ def test_outputs_take_replicas(start_cluster):
     client.put("input/large", bytes(120_000_000))
 
     def put_output(size_class):
-        lineage = rostrum.Lineage("head", [(f"input/{size_class}", 1)])
+        lineage = rostrum.Lineage("head", [(f"input/{size_class}", 1)], single_replica=True)
         return producer.put(f"{size_class}/0", OUTPUT_DATA, lineage=lineage)
 
     options = {"env": make_environment(cluster.space), "text": True}

@@ -11,7 +11,7 @@ def test_down_names_the_silent_holder_of_a_version_with_lineage(start_cluster):
     client = cluster.connect("n3")
     payload = bytes(200_000)
     client.put("input", payload)
-    lineage = rostrum.Lineage("copy", inputs=[("input", 1)])
+    lineage = rostrum.Lineage("copy", inputs=[("input", 1)], single_replica=True)
     wait_until(lambda: client.put("output", payload, lineage=lineage).protection == "lineage")
     cluster.get_node("n3").kill()
     result = cluster.run_cli("down", check=False)

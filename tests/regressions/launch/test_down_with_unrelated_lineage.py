@@ -14,7 +14,7 @@ def test_down_tolerates_a_silent_node(start_cluster, has_lineage):
     if has_lineage:
         for client in clients[:3]:
             client.register_recipe("copy", lambda inputs, parameters: bytes(inputs[0].data))
-        options = {"lineage": rostrum.Lineage("copy", inputs=[("input/0", 1)])}
+        options = {"lineage": rostrum.Lineage("copy", inputs=[("input/0", 1)], single_replica=True)}
         cluster.wait_until(
             lambda: clients[0].put("output/0", bytes(200_000), **options).protection == "lineage"
         )

@@ -52,7 +52,11 @@ is_freeing.wait()
 def request_check(cluster):
     client = cluster.connect("n0")
     client.put("input/0", bytes(100_000))
-    client.put("output/0", bytes(100_000), lineage=rostrum.Lineage("copy", [("input/0", 1)]))
+    client.put(
+        "output/0",
+        bytes(100_000),
+        lineage=rostrum.Lineage("copy", [("input/0", 1)], single_replica=True),
+    )
 
 
 def test_python_exit_waits_for_the_task(start_cluster):

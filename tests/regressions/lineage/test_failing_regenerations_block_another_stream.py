@@ -1,19 +1,8 @@
-"""Versions keep one replica without end, because another stream's regenerations keep failing.
-
-Trigger: two campaigns share a recipe's name. One failure takes campaign A's outputs and ends its
-job, and takes one of campaign B's two workers. B's other worker raises for A's parameters. A's
-versions are reported as lost after `worker_timeout`, but are still tried again.
-
-Cause: RecipeMonitor::PollRecipe (src/directory/lineage/leader/recipe_monitor.cc) delays conversions
-while RecipeStatus::has_regenerations is set, which covers every stream of the recipe and also the
-attempts that Regenerator repeats for lost versions.
-"""
+"""A stream takes replicas although the regenerations of another one with its recipe keep failing."""
 
 import sys
 import threading
 import time
-
-import pytest
 
 import rostrum
 from harness import make_environment, spawn_process
@@ -29,13 +18,15 @@ def compute_output(campaign, inputs, parameters):
 
 def put_outputs(cluster, campaign, node):
     producer = cluster.connect(node)
-    lineage = rostrum.Lineage("expand", [("input/0", 1)], {f"factor_of_{campaign}": 3})
+    lineage = rostrum.Lineage(
+        "expand", [("input/0", 1)], {f"factor_of_{campaign}": 3}, single_replica=True
+    )
     put_until_lineage(cluster, producer, f"{campaign}/0", b"aaa", lineage)
     for _ in range(OUTPUT_COUNT):
         producer.put(f"{campaign}/0", b"aaa", lineage=lineage)
 
 
-def check_protection_is_restored(start_cluster, first_campaign_node):
+def test_other_stream_takes_replicas(start_cluster):
     cluster = start_cluster(5, worker_timeout="10s")
     client = cluster.connect("n0")
     client.put("input/0", b"a")
@@ -45,7 +36,7 @@ def check_protection_is_restored(start_cluster, first_campaign_node):
         for campaign, node in [("a", "n3"), ("a", "n4"), ("b", "n1"), ("b", "n4")]
     }
     try:
-        put_outputs(cluster, "a", first_campaign_node)
+        put_outputs(cluster, "a", "n4")
         put_outputs(cluster, "b", "n2")
         cluster.get_node("n4").kill()
         for key in [("a", "n3"), ("a", "n4"), ("b", "n4")]:
@@ -58,11 +49,6 @@ def check_protection_is_restored(start_cluster, first_campaign_node):
     finally:
         for worker in workers.values():
             worker.kill()
-
-
-@pytest.mark.xfail(strict=False)
-def test_other_stream_takes_replicas(start_cluster):
-    check_protection_is_restored(start_cluster, first_campaign_node="n4")
 
 
 if __name__ == "__main__":

@@ -23,7 +23,9 @@ def expand_input(inputs, parameters):
 def put_output(client, name, inputs, index, size=MIB, recipe="expand", timeout=None):
     """A `timeout` is for a put that fills the space. Without it, any refusal raises."""
     parameters = {"index": index, "size": size}
-    lineage = rostrum.Lineage(recipe, [(item.name, item.version) for item in inputs], parameters)
+    lineage = rostrum.Lineage(
+        recipe, [(item.name, item.version) for item in inputs], parameters, single_replica=True
+    )
     data = expand_input(inputs, parameters)
     if timeout is None:
         return client.put(name, data, lineage=lineage)

@@ -1,21 +1,12 @@
-"""An output relies on the wrong input, and is lost with one node although its recipe is correct.
-
-Trigger: a client reads ("input/0", 1). The stream is deleted and filled again, and the client reads
-the new ("input/0", 1), as a prefetching thread does, before it puts the output of the first one.
-
-Cause: VersionChecksums::RecordVersion (src/client/version_checksums.cc) keeps one fingerprint per
-name and version, and replaces it. The put then pins the new input, which it was not computed from.
-"""
+"""An output does not rely on a recreated input, if its producer has read both versions."""
 
 import time
-
-import pytest
 
 import rostrum
 from harness import capture_error
 from recipes import put_until_lineage, repeat_bytes
 
-LINEAGE = rostrum.Lineage("expand", [("input/0", 1)])
+LINEAGE = rostrum.Lineage("expand", [("input/0", 1)], single_replica=True)
 
 
 def repeat_bytes_slowly(inputs, parameters):
@@ -23,7 +14,7 @@ def repeat_bytes_slowly(inputs, parameters):
     return repeat_bytes(inputs, parameters)
 
 
-def check_output_survives(start_cluster, reads_new_input):
+def test_output_of_the_deleted_input_survives_a_failure(start_cluster):
     cluster = start_cluster(4, worker_timeout="10s")
     for node in ("n1", "n2"):
         cluster.connect(node).register_recipe("expand", repeat_bytes_slowly)
@@ -35,14 +26,8 @@ def check_output_survives(start_cluster, reads_new_input):
 
     source.delete_stream("input")
     source.put("input/0", b"second")
-    if reads_new_input:
-        producer.get("input/0")
+    producer.get("input/0")
     producer.put("output/0", output, lineage=LINEAGE)
     cluster.get_node("n3").kill()
     error = capture_error(source.get, "output/0")
     assert error is None, f"one failure has lost an acknowledged version: {error}"
-
-
-@pytest.mark.xfail(strict=False)
-def test_output_of_the_deleted_input_survives_a_failure(start_cluster):
-    check_output_survives(start_cluster, reads_new_input=True)

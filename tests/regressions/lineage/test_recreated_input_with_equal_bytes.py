@@ -4,7 +4,7 @@ import pytest
 
 import rostrum
 
-LINEAGE = rostrum.Lineage("describe", [("input/0", 1)])
+LINEAGE = rostrum.Lineage("describe", [("input/0", 1)], single_replica=True)
 
 
 def describe_input(inputs, _parameters):
@@ -31,5 +31,8 @@ def test_output_takes_replicas(start_cluster, difference):
     source.delete_stream("input")
     put_input(**{"step": {"step": 2}, "attrs": {"attrs": {"unit": "km"}}, "run": {}}[difference])
     assert put_output() == "replicas"
+    producer.get("input/0")
+    assert put_output() == "replicas"  # It has read both inputs.
+    producer = cluster.connect()
     output = describe_input([producer.get("input/0")], {})
     cluster.wait_until(lambda: put_output() == "lineage")

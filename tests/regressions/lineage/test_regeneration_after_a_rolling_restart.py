@@ -23,7 +23,7 @@ def run_recipe(inputs, parameters):
 
 def put_output(client, name, index, size=MIB, seconds=0):
     parameters = {"index": index, "size": size, "seconds": seconds}
-    lineage = rostrum.Lineage("expand", [("input", 1)], parameters)
+    lineage = rostrum.Lineage("expand", [("input", 1)], parameters, single_replica=True)
     return client.put(name, compute_output(parameters), lineage=lineage)
 
 

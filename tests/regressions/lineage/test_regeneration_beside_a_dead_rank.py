@@ -19,7 +19,7 @@ def expand_input(inputs, parameters):
 def run_rank(rank):
     client = rostrum.connect(node=f"n{rank}")
     client.register_recipe("expand", expand_input)
-    lineage = rostrum.Lineage("expand", [("input", 1)])
+    lineage = rostrum.Lineage("expand", [("input", 1)], single_replica=True)
     for step in range(1000):
         info = client.put(f"field/{rank}", b"seed" * 50_000, step=step, lineage=lineage)
         if step >= 3 and info.protection == "lineage":

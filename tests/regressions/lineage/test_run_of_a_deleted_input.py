@@ -18,7 +18,7 @@ def test_output_regenerates_from_a_deleted_input(start_cluster, is_recreated):
     client, producer = clients[0], clients[3]
     client.put("snapshot/0", b"data", step=5, run=client.begin_run("snapshot", 1).id)
     output = describe_input([producer.get("snapshot/0")], {})
-    lineage = rostrum.Lineage("describe", [("snapshot/0", 1)])
+    lineage = rostrum.Lineage("describe", [("snapshot/0", 1)], single_replica=True)
     cluster.wait_until(lambda: producer.put("out", output, lineage=lineage).protection == "lineage")
     cluster.nodes[3].kill()
     client.delete_stream("snapshot")

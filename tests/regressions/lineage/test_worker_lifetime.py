@@ -30,7 +30,7 @@ def test_closing_worker_outlasts_a_shard_without_a_leader(start_cluster):
         client.register_recipe("expand", repeat_bytes)
     data = os.urandom(100_000)
     clients[2].put("input/0", data)
-    lineage = rostrum.Lineage("expand", [("input/0", 1)])
+    lineage = rostrum.Lineage("expand", [("input/0", 1)], single_replica=True)
     put_until_lineage(cluster, clients[2], "output/0", data * 3, lineage)
 
     for node in cluster.nodes[1:]:

@@ -19,7 +19,9 @@ def compute_output(index, size):
 def put_output(client, name, index, size):
     from backpressure import put_unless_full  # Not on a worker's sys.path.
 
-    lineage = rostrum.Lineage("expand", [("input", 1)], {"index": index, "size": size})
+    lineage = rostrum.Lineage(
+        "expand", [("input", 1)], {"index": index, "size": size}, single_replica=True
+    )
     return put_unless_full(client, name, compute_output(index, size), lineage=lineage, timeout=4)
 
 

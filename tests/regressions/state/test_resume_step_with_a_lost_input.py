@@ -22,7 +22,7 @@ def test_resume_step_is_readable(start_cluster, outputs):
     chain = [("input", 1)]
 
     def put_next_output():
-        lineage = rostrum.Lineage("copy", chain[-1:], {})
+        lineage = rostrum.Lineage("copy", chain[-1:], {}, single_replica=True)
         info = producer.put(outputs[len(chain) - 1], b"seed", step=2, lineage=lineage)
         if info.protection == "lineage" and set(cluster.get_holders(info)) <= set(input_holders):
             chain.append((info.name, info.version))

@@ -19,7 +19,7 @@ import rostrum
 from harness import capture_error, make_environment, spawn_process
 from recipes import put_until_lineage, repeat_bytes
 
-LINEAGE = rostrum.Lineage("expand", [("input/0", 1)])
+LINEAGE = rostrum.Lineage("expand", [("input/0", 1)], single_replica=True)
 
 
 def repeat_bytes_slowly(inputs, parameters):

@@ -105,6 +105,7 @@ Task<Status> SimulatedClient::PutObject(std::string name, uint64_t size,
                                     .data = MakeTestContents(put.object)};
   if (input)
     request.header.lineage = Lineage{kRecipe, {*input}, fmt::format(R"({{"put":{}}})", put.number)};
+  request.header.single_replica = input.has_value();
   put.checksum = request.checksum = ComputeChecksum(request.data);
   Status status;
   bool may_have_committed = false;

@@ -45,7 +45,7 @@ bool RecipeWorkerPool::RemoveExpiredEntries() {
 void RecipeWorkerPool::DescribePool(RecipeStatus& status) const {
   verifier_.DescribeWorkers(status);
   status.is_discovering_workers |= workers_.HasReconnectingWorker();
-  status.has_regenerations = !regenerations_.empty();
+  status.has_regenerations = !std::ranges::all_of(regenerations_, &Regeneration::is_stream_failing);
 }
 
 Result<bool> RecipeWorkerPool::AcceptReport(const WorkerReport& report,
@@ -333,6 +333,7 @@ std::shared_ptr<RecipeWorkerPool::Regeneration> RecipeWorkerPool::OpenRegenerati
     job->tried_workers = job->result.mismatched_workers = request.mismatched_workers;
     for (const auto& [id, worker] : workers_.entries()) AdoptExecution(*job, worker);
   }
+  job->is_stream_failing = request.is_stream_failing;
   job->expiry = context_.loop().MakeDeadline(context_.GetFailureTimeout());
   return job;
 }

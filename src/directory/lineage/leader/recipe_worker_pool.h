@@ -65,7 +65,8 @@ class RecipeWorkerPool {
 
     JobResult result;  // The most significant one so far.
     Notifier execution_ended;
-    bool is_removed = false;  // `result` is final.
+    bool is_stream_failing = false;  // See RegenerateRequest.
+    bool is_removed = false;         // `result` is final.
   };
 
   using RegenerationList = std::list<std::shared_ptr<Regeneration>>;

@@ -112,7 +112,8 @@ Task<Duration> Regenerator::AttemptRegeneration(Backlog& backlog, ObjectId objec
     if (!output.attempt_id) output.attempt_id = context_.loop().GenerateRandom();
     RegenerateRequest request{.job = MakeJob(object, is_awaited),
                               .mismatched_workers = output.mismatched_workers,
-                              .attempt_id = output.attempt_id};
+                              .attempt_id = output.attempt_id,
+                              .is_stream_failing = !backlog.worker_error.empty()};
     request.shard = state.map().GetShard(request.job.lineage.recipe);
 
     // A worker that waited for an input could be the only one able to regenerate that input.
