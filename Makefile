@@ -22,8 +22,8 @@ LINT_PACKAGES = clang-format-16 clang-tidy-16 clang-tools-16
 export CCACHE_BASEDIR = $(CURDIR)
 export CCACHE_NOHASHDIR = 1
 
-.PHONY: build build-deps deps all-deps print-jobs demo check test test-unit test-cluster test-repeat \
-  fuzz lint format clean wheel host-wheel test-wheel adios2-deps lint-adios2 test-adios2
+.PHONY: build build-deps deps all-deps print-jobs demo check test test-unit test-cluster test-large \
+  test-repeat fuzz lint format clean wheel host-wheel test-wheel adios2-deps lint-adios2 test-adios2
 .NOTPARALLEL:
 
 build: build-deps
@@ -80,8 +80,11 @@ test-unit: deps
 # The tests always import the Python package of the release build.
 test-cluster: deps build build/sshd
 	$(if $(filter release,$(PRESET)),,$(MAKE) build PRESET=release TARGET=_native)
-	ROSTRUM_TEST_PRESET=$(PRESET) .venv/bin/pytest --numprocesses $(TEST_JOBS) \
+	ROSTRUM_TEST_PRESET=$(PRESET) .venv/bin/pytest --numprocesses $(TEST_JOBS) -m 'not large' \
 	  --junit-xml build/logs/pytest-$(PRESET).xml $(TESTS)
+
+test-large: deps build build/sshd
+	.venv/bin/pytest -m large $(TESTS)
 
 FUZZ_SECONDS ?= 5
 fuzz: build-deps

@@ -49,7 +49,8 @@ class CallContext {
   void ExemptTransfers() { exempts_transfers_ = true; }
   TimePoint GetTransferDeadline() const { return exempts_transfers_ ? kNoDeadline : deadline_; }
 
-  // `flag` becomes true when a download of this call, or of a later copy, receives bytes.
+  // `flag` becomes true when a download of this call, or of a later copy, receives bytes, even if
+  // they complete no chunk.
   void SetReceiveFlag(std::atomic<bool>* flag) { receive_flag_ = flag; }
 
   // Unlike the other methods, these two are thread-safe.

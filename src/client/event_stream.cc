@@ -273,10 +273,23 @@ void EventStream::BufferEvents(Received<session::PollReply> reply) {
   pending_nacks_.clear();
 }
 
+// No other member can have the events that this one takes. One more hides a single silent holder.
+// Further ones wait until the loads have been silent for longer than a slow link or disk explains.
+bool EventStream::IsMemberBusyLoading() const {
+  if (request_.group.empty() || load_sources_.size() < 2) return false;
+  const TimePoint min_progress_time =
+      Clock::now() - session_->connections->GetSpaceAccess().suspicion_timeout;
+  return std::ranges::any_of(events_, [&](const BufferedEvent& buffered) {
+    return buffered.load && buffered.attempt_count <= kMaxDirectAttemptCount &&
+           buffered.load->progress_time() > min_progress_time;
+  });
+}
+
 Status EventStream::ReceiveBesideStalledEvents(CallContext& call) {
   const TimePoint deadline = std::min(call.deadline(), Clock::now() + kStalledPollTimeout);
   ROSTRUM_RETURN_IF_ERROR(call.CheckInterruption());
-  if (has_received_all_ || !rollbacks_.empty() || events_.size() >= kMaxBufferedEventCount) {
+  if (has_received_all_ || !rollbacks_.empty() || events_.size() >= kMaxBufferedEventCount ||
+      IsMemberBusyLoading()) {
     std::this_thread::sleep_until(deadline);
     return {};
   }
@@ -372,19 +385,18 @@ std::optional<Result<Object>> EventStream::LoadUnlessStalled(BufferedEvent& buff
        !session_->bulk_client.IsConnected(remote->nodes.front(), reply.object.size))) {
     return std::nullopt;
   }
-  TransferProgress progress;
-  uint64_t copied_bytes = 0;
+  std::atomic<bool> has_received_bytes = false;
   bool is_cancelled = false;
   bool is_stalled = false;
   const auto should_stop = [&] {
     is_cancelled |= !call.CheckInterruption().ok();
-    const uint64_t previous_bytes = std::exchange(copied_bytes, progress.copied_bytes);
-    is_stalled |= remote != nullptr && copied_bytes == previous_bytes;
+    is_stalled |= remote != nullptr && !has_received_bytes.exchange(false);
     return is_cancelled || is_stalled;
   };
   // The timeout bounds the wait for an event. If it also ended a download that makes progress,
   // short polls would never deliver a large object.
-  CallContext load_call({kNoTimeout, should_stop, &progress});
+  CallContext load_call({kNoTimeout, should_stop});
+  load_call.SetReceiveFlag(&has_received_bytes);
   Result<Object> object = LoadObject(*session_, *buffered.location, {.copy = copy_},
                                      ++buffered.attempt_count, load_call);
   if (object.code() == ErrorCode::kCancelled && is_stalled && !is_cancelled) return std::nullopt;

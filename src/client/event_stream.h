@@ -68,6 +68,7 @@ class EventStream {
   Event TakeRollbackEvent();
   void RecordInFlightEvents(session::PollReply& reply);
   void BufferEvents(Received<session::PollReply> reply);
+  bool IsMemberBusyLoading() const;
   Status ReceiveBesideStalledEvents(CallContext& call);
   // Returns the first event that is complete, and that no event of its name precedes.
   Result<std::optional<Event>> TakeLoadedEvent(CallContext& call);

@@ -28,11 +28,12 @@ Status SendBlocking(const FileDescriptor& socket, SendBuffers buffers,
 }
 
 Status ReceiveBlocking(const FileDescriptor& socket, MutableByteView buffer,
-                       const StallCheck& check_stall) {
+                       const StallCheck& check_stall, const std::function<void()>& on_receive) {
   while (!buffer.empty()) {
     const Result<size_t> size = ReceiveSome(socket, buffer);
     ROSTRUM_RETURN_IF_ERROR(size);
     if (*size == 0) ROSTRUM_RETURN_IF_ERROR(WaitForSocket(socket, POLLIN, check_stall));
+    if (*size > 0 && on_receive) on_receive();
     buffer = buffer.subspan(*size);
   }
   return {};

@@ -16,7 +16,8 @@ Status WaitForSocket(const FileDescriptor& socket, int16_t events, const StallCh
 
 Status SendBlocking(const FileDescriptor& socket, SendBuffers buffers,
                     const StallCheck& check_stall);
+// Calls `on_receive`, if that is set, whenever some bytes have arrived.
 Status ReceiveBlocking(const FileDescriptor& socket, MutableByteView buffer,
-                       const StallCheck& check_stall);
+                       const StallCheck& check_stall, const std::function<void()>& on_receive = {});
 
 }  // namespace rostrum

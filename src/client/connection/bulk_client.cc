@@ -140,8 +140,8 @@ Status BulkClient::DownloadRange(const RemoteTransfer& transfer, ChunkRange& ran
   BulkConnection::ChunkReceiver receiver;
   const uint32_t index_offset =
       transfer.segment == nullptr ? 0 : transfer.segment->first_chunk_index;
+  receiver.on_receive = [&] { parent_call.RecordReceive(); };
   receiver.get_buffer = [&](uint32_t index) {
-    parent_call.RecordReceive();
     index += index_offset;
     const uint32_t length = object.GetChunkLength(index);
     const MutableByteView chunk =

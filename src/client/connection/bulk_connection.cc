@@ -53,7 +53,7 @@ class TcpBulkConnection : public BulkConnection {
       ROSTRUM_RETURN_IF_ERROR(header);
       ROSTRUM_RETURN_IF_ERROR(ValidateChunkHeader(*header, object, index));
       const MutableByteView buffer = receiver.get_buffer(index);
-      ROSTRUM_RETURN_IF_ERROR(ReceiveBlocking(socket_, buffer, check_stall));
+      ROSTRUM_RETURN_IF_ERROR(ReceiveBlocking(socket_, buffer, check_stall, receiver.on_receive));
       ROSTRUM_RETURN_IF_ERROR(VerifyChunkChecksum(*header, ComputeChecksum(buffer)));
       ROSTRUM_RETURN_IF_ERROR(receiver.on_verified(index, header->checksum));
     }

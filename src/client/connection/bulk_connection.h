@@ -25,6 +25,8 @@ class BulkConnection {
     std::function<MutableByteView(uint32_t index)> get_buffer;
     // Called in index order, after the chunk has matched `checksum`. An error ends the transfer.
     std::function<Status(uint32_t index, uint64_t checksum)> on_verified;
+    // If set, it is called whenever a part of a chunk has arrived.
+    std::function<void()> on_receive;
   };
 
   static Result<std::unique_ptr<BulkConnection>> Connect(

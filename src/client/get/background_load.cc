@@ -9,6 +9,7 @@ namespace rostrum::client {
 
 struct BackgroundLoad::State {
   TransferProgress progress;
+  std::atomic<bool> has_received_bytes = false;
   std::atomic<bool> is_cancelled = false;
   std::mutex mutex;
   std::condition_variable ended;
@@ -19,6 +20,7 @@ BackgroundLoad::BackgroundLoad(Function function) : state_(std::make_shared<Stat
   const Status status = StartBackgroundThread("rostrum-load", [state = state_,
                                                                function = std::move(function)] {
     CallContext call({kNoTimeout, [&] { return state->is_cancelled.load(); }, &state->progress});
+    call.SetReceiveFlag(&state->has_received_bytes);
     Result<Object> result = function(call);
     const std::lock_guard lock(state->mutex);
     state->result = std::move(result);
@@ -34,10 +36,12 @@ Result<bool> BackgroundLoad::WaitWhileProgressing(CallContext& call) {
     ROSTRUM_RETURN_IF_ERROR(call.CheckInterruption());
     std::unique_lock lock(state_->mutex);
     const auto has_ended = [this] { return state_->result.has_value(); };
-    if (state_->ended.wait_until(lock, progress_time_ + kCheckInterval, has_ended)) return true;
+    if (state_->ended.wait_until(lock, stall_time_, has_ended)) return true;
     const uint64_t copied_bytes = state_->progress.copied_bytes;
-    if (std::exchange(copied_bytes_, copied_bytes) == copied_bytes) return false;
+    const bool has_copied_bytes = std::exchange(copied_bytes_, copied_bytes) != copied_bytes;
+    if (!state_->has_received_bytes.exchange(false) && !has_copied_bytes) return false;
     progress_time_ = Clock::now();
+    stall_time_ = progress_time_ + kCheckInterval;
   }
 }
 

@@ -23,7 +23,9 @@ class BackgroundLoad {
   // ended.
   Result<bool> WaitWhileProgressing(CallContext& call);
   // Makes WaitWhileProgressing return at once until the first bytes have arrived.
-  void AssumeStalled() { progress_time_ = {}; }
+  void AssumeStalled() { stall_time_ = {}; }
+  // When the load began, or WaitWhileProgressing last found that bytes had arrived.
+  TimePoint progress_time() const { return progress_time_; }
   // Requires that the load has ended, and may be called once.
   Result<Object> TakeResult();
 
@@ -32,7 +34,8 @@ class BackgroundLoad {
 
   std::shared_ptr<State> state_;
   uint64_t copied_bytes_ = 0;
-  TimePoint progress_time_ = Clock::now();  // When `copied_bytes_` last changed.
+  TimePoint progress_time_ = Clock::now();
+  TimePoint stall_time_ = progress_time_ + kCheckInterval;
 };
 
 }  // namespace rostrum::client

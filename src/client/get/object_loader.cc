@@ -92,7 +92,7 @@ Result<Object> LoadUntilFailback(Session& session, const ReceivedObject& reply, 
         if (lease == nullptr)
           return LoadFromSource(session, reply, options, attempt_number, read_call);
         CallContext leased_call = lease->AddRenewal(read_call);
-        leased_call.SetReceiveFlag(receive_flag);
+        if (receive_flag != nullptr) leased_call.SetReceiveFlag(receive_flag);
         return LoadFromSource(session, reply, options, attempt_number, leased_call);
       });
   if (object) return std::move(*object);

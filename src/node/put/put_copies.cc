@@ -46,20 +46,22 @@ PutCopies::~PutCopies() {
   if (progress_.local_copy) services_.holder.EndPut(MakeEndNotice(services_.view.local_node()));
 }
 
+void PutCopies::RequestPlan() {
+  if (services_.use_idle_peer_placement) return;
+  state_.consumer_query_time = services_.loop.MakeDeadline(consumer_query_delay_);
+  if (const std::optional<Duration> wait_time = services_.hints.BeginPut(object_)) {
+    state_.consumer_wait_end_time = services_.loop.MakeDeadline(*wait_time);
+    maintenance_.Spawn(QueryConsumers(*wait_time));
+    consumer_change_listener_ = services_.consumer_changes.AddListener(
+        object_.id, [this] { maintenance_.Spawn(QueryConsumers(GetMaxConsumerQueryDelay())); });
+  }
+}
+
 Task<> PutCopies::Start(bool may_forward) {
   if (!object_.IsInline())
     slow_entry_node_ = services_.rates.GetSlowEntryNode(services_.loop.GetTime());
   state_.may_restart_upload = !slow_entry_node_;
-  if (!services_.use_idle_peer_placement) {
-    consumer_nodes_ = services_.hints.GetConsumers(object_);
-    state_.consumer_query_time = services_.loop.MakeDeadline(consumer_query_delay_);
-    if (const std::optional<Duration> wait_time = services_.hints.BeginPut(object_)) {
-      state_.consumer_wait_end_time = services_.loop.MakeDeadline(*wait_time);
-      maintenance_.Spawn(QueryConsumers(*wait_time));
-      consumer_change_listener_ = services_.consumer_changes.AddListener(
-          object_.id, [this] { maintenance_.Spawn(QueryConsumers(GetMaxConsumerQueryDelay())); });
-    }
-  }
+  if (!services_.use_idle_peer_placement) consumer_nodes_ = services_.hints.GetConsumers(object_);
   co_await UpdateAdmissionClass(services_, object_, admission_);
   const bool is_forwarded = may_forward && services_.store.ShouldForward(object_) &&
                             services_.view.map().nodes.size() > GetProtection().replica_count;

@@ -28,6 +28,9 @@ class PutCopies {
   // Creates the local copy if possible, and starts to place the others. With `may_forward`, it
   // prefers RAM on another node to the local disk.
   Task<> Start(bool may_forward);
+  // Asks the shard which members of the groups will receive the object, unless that costs more than
+  // it gains. Their assigners then count it as those members' work.
+  void RequestPlan();
 
   // Returns once enough domains have reserved capacity. Fails with kBackpressure or kUnavailable at
   // `deadline`, or earlier once no candidate is left.

@@ -117,6 +117,9 @@ Task<Status> PutOperation::AttemptCopyReservation(TimePoint deadline) {
   copies_.emplace(services_, object_, inline_data_);
   copies_->SetReliesOnLineage(relies_on_lineage);
   copies_->set_admission(admission);
+  // Each attempt has another object id, so the plan of a refused one is work that never arrives.
+  const bool defers_plan = std::exchange(has_attempted_reservation_, true);
+  if (!defers_plan) copies_->RequestPlan();
   co_await copies_->Start(std::exchange(may_forward_, false));
   // While the space has capacity, the client writes without waiting for the remote reservations. An
   // allocation, which has no ticket yet, could not release its memory if they were refused.
@@ -127,6 +130,7 @@ Task<Status> PutOperation::AttemptCopyReservation(TimePoint deadline) {
   if (!is_optimistic) status = co_await copies_->AwaitReservations(deadline);
   // Puts that each kept a part of their reservations could wait for one another forever.
   if (!status.ok()) copies_.reset();
+  if (status.ok() && defers_plan) copies_->RequestPlan();
   was_refused_ |= status.code() == ErrorCode::kBackpressure;
   co_return status;
 }

@@ -79,6 +79,7 @@ class PutOperation {
   bool was_out_of_order_ = false;  // The shard has refused a pipelined commit.
   bool relies_on_lineage_ = false;
   bool may_forward_ = true;
+  bool has_attempted_reservation_ = false;
   bool was_refused_ = false;            // An attempt has lacked capacity.
   uint32_t missing_replica_count_ = 0;  // With which the first copy was admitted.
   bool may_wait_for_capacity_ = true;

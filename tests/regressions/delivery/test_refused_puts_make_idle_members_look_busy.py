@@ -1,16 +1,4 @@
-"""After the space has been full, a group's versions wait at one member while the others are idle.
-
-Trigger: the members stall until puts of 64 MiB or more wait for capacity, and one member restarts.
-
-Cause: PutOperation::AttemptCopyReservation gives each attempt of a waiting put another object id,
-five times a second, and each asks for a plan (ConsumerHints::BeginPut, from 64 MiB). Only an
-arrival or the expiry removes a plan (src/directory/subscription/group_assigner.cc), and the expiry
-that GroupAssigner::AddPlan sets grows with the member's other plans. So each member has hundreds of
-plans whose objects do not exist. MemberModel::Forecast counts them as work, and as running
-transfers beyond the 64 whose progress is reported, which excludes the member in MoveBacklog. They
-also keep ForgetOutdatedSpeeds from dropping the stall from its service time. The restarted member
-has none, so it gets every put. That keeps the space full, which adds further plans.
-"""
+"""A group recovers after its members have stalled until large puts waited for capacity."""
 
 import pytest
 
@@ -21,15 +9,15 @@ STALL_END_TIME = 22
 MEASUREMENT_START_TIME = STALL_END_TIME + 26
 MEASUREMENT_END_TIME = 58
 
-pytestmark = [pytest.mark.tmpfs, pytest.mark.timeout(200)]
+pytestmark = [pytest.mark.large, pytest.mark.tmpfs, pytest.mark.timeout(200)]
 
 
-def check_recovery(create_cluster, shape_network, object_size):
+def test_group_recovers_after_a_full_space(create_cluster, shape_network):
     workload = Workload(
         member_count=5,
         producer_node_count=5,
         name_count=10,
-        object_size=object_size,
+        object_size=64 * 2**20,
         period=2,
         burst_count=MEASUREMENT_END_TIME // 2,
         compute_time=0.5,  # The members are busy for half of the time.
@@ -55,8 +43,3 @@ def check_recovery(create_cluster, shape_network, object_size):
         f"from {MEASUREMENT_START_TIME - STALL_END_TIME} s after the stall, {len(counts)} of 5 "
         f"members process {counts.total()} versions, while {due_count:.0f} are due"
     )
-
-
-@pytest.mark.xfail(strict=False)
-def test_group_recovers_after_a_full_space(create_cluster, shape_network):
-    check_recovery(create_cluster, shape_network, object_size=64 * 2**20)

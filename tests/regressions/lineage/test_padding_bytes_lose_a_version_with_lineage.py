@@ -42,8 +42,8 @@ def test_outputs_with_padding_survive_a_failure(start_cluster, dtype):
     original_bytes = expected.tobytes()
     put_until_lineage(cluster, producer, "output/put", expected, LINEAGE)
     assert expected.tobytes() == original_bytes
-    with producer.allocate("output/allocated", ELEMENT_COUNT, dtype, lineage=LINEAGE) as buffer:
-        fill_values(buffer, 7)
+    with producer.allocate("output/allocated", ELEMENT_COUNT, dtype, lineage=LINEAGE) as writer:
+        fill_values(writer.data, 7)
     assert client.stat("output/allocated").checksum == client.stat("output/put").checksum
 
     cluster.get_node("n3").kill()

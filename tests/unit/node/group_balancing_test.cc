@@ -321,6 +321,25 @@ TEST_F(GroupBalancingTest, PlanThatHasNotStartedDoesNotKeepAMemberFromTakingABac
   EXPECT_EQ(consumers_[0].events.size(), 16);
 }
 
+// The members are half busy. A new one has no plans, so it would get every put.
+TEST_F(GroupBalancingTest, AbandonedPutsDoNotCountAsWork) {
+  constexpr size_t kNameCount = 10;
+  constexpr uint64_t kSize = 64 * kMiB;
+  StartGroup(5, 250ms);
+  RunBursts(5, kNameCount, kSize);
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    for (size_t index = 0; index < kNameCount; ++index)
+      StartAbandonedPut(fmt::format("a/{}", index), kSize);
+    loop_.RunFor(200ms);
+  }
+  Unsubscribe(consumers_[0]);
+  TestConsumer& new_member = Subscribe(4, {"a/*"}, "g");
+  new_member.processing_time = 250ms;
+  StartPolling(new_member);
+  RunBursts(20, kNameCount, kSize);
+  EXPECT_LE(Measure(10).worst_seconds, 1);
+}
+
 TEST_F(GroupBalancingTest, SlowMemberIsNamedAndUsedAgainAfterItRecovers) {
   StartGroup(6, 200ms);
   RunBursts(5, 18, 1000);

@@ -142,6 +142,15 @@ void SubscriptionFixture::StartPut(const std::string& name, uint64_t size, size_
   puts_.Spawn(RunPut(name, size, producer_index));
 }
 
+void SubscriptionFixture::StartAbandonedPut(const std::string& name, uint64_t size) {
+  const auto request_plan = [](Task<std::optional<NodeId>> query) -> Task<> { co_await query; };
+  puts_.Spawn(request_plan(QueryConsumer({.name = name,
+                                          .size = size,
+                                          .producer = GetNodeId(0),
+                                          .object = {1, ++object_count_},
+                                          .timeout = 400ms})));
+}
+
 Task<std::optional<NodeId>> SubscriptionFixture::QueryConsumer(FindConsumersRequest request) {
   const Result<std::vector<NodeId>> nodes =
       co_await nodes_[ToInteger(request.producer) - 1].leaders.CallShard(

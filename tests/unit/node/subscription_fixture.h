@@ -90,6 +90,8 @@ class SubscriptionFixture : public testing::Test {
   // Asks for the consumers, sends the object to the first one's node, and commits it. If that is in
   // the producer's domain, a standby replica precedes the commit.
   void StartPut(const std::string& name, uint64_t size, size_t producer_index);
+  // Asks for the plan of a put that never sends its object.
+  void StartAbandonedPut(const std::string& name, uint64_t size);
   std::vector<std::string> ListProblems();
   // Commits one version of "<stream>/0" to "<stream>/<name_count - 1>". Node i produces name i.
   void CommitBurst(const std::string& stream, size_t name_count, uint64_t size = 100);
