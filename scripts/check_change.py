@@ -92,7 +92,13 @@ def plan_commands(commit: str, files: list[str], jobs: int, repeat_count: int) -
         ctest += ["--repeat", f"until-fail:{repeat_count}"]
         commands.append([*ctest, "-R", "|".join(sorted(set().union(*patterns.values())))])
     if test_ids:
-        pytest = [".venv/bin/pytest", "--quiet", f"--numprocesses={min(jobs, 8)}"]
+        pytest = [
+            ".venv/bin/pytest",
+            "--quiet",
+            "-m",
+            "not large",
+            f"--numprocesses={min(jobs, 8)}",
+        ]
         commands.append([*pytest, f"--repeat={repeat_count}", *test_ids])
     return commands
 

@@ -1,6 +1,8 @@
 #include "net/bulk_frame.h"
 
+#include <cstddef>
 #include <optional>
+#include <type_traits>
 
 #include "base/checksum.h"
 #include "base/errors.h"
@@ -29,16 +31,21 @@ std::optional<uint64_t> GetPayloadLimit(BulkFrameType type) {
   return std::nullopt;
 }
 
+uint64_t ComputeHeaderChecksum(const BulkHeader& header) {
+  static_assert(std::has_unique_object_representations_v<BulkHeader>);
+  return ComputeChecksum(ViewBytes(header).first(offsetof(BulkHeader, header_checksum)));
+}
+
 }  // namespace
 
+BulkHeader AddHeaderChecksum(BulkHeader header) {
+  header.header_checksum = ComputeHeaderChecksum(header);
+  return header;
+}
+
 Status ValidateBulkHeader(const BulkHeader& header) {
-  const bool repeats_index =
-      header.type == BulkFrameType::kWriteChunk || header.type == BulkFrameType::kDamagedChunk;
-  if (repeats_index && header.chunk_count != header.chunk_index) {
-    return MakeError(ErrorCode::kCorruption,
-                     "a bulk frame has chunk_index {}, and repeats it as {}", header.chunk_index,
-                     header.chunk_count);
-  }
+  if (header.header_checksum != ComputeHeaderChecksum(header))
+    return {ErrorCode::kCorruption, "the header of a bulk frame has a wrong checksum"};
   const std::optional<uint64_t> limit = GetPayloadLimit(header.type);
   if (limit && header.payload_size <= *limit) return {};
   return MakeError(ErrorCode::kCorruption, "invalid bulk frame of type {} with payload_size {}",

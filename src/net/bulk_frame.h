@@ -42,12 +42,14 @@ struct BulkHeader {
   uint32_t payload_size = 0;
   ObjectId object;
   uint32_t chunk_index = 0;
-  // kWriteChunk and kDamagedChunk repeat `chunk_index` here, because no checksum covers it.
   uint32_t chunk_count = 0;
-  uint64_t checksum = 0;  // Of the payload of a chunk or a status.
+  uint64_t checksum = 0;         // Of the payload of a chunk or a status.
+  uint64_t header_checksum = 0;  // Of the fields above.
 };
 
-// Checks the type, the limit that the type sets on `payload_size`, and a repeated index.
+// Returns `header` as it is sent.
+BulkHeader AddHeaderChecksum(BulkHeader header);
+// Checks `header_checksum`, the type, and the limit that the type sets on `payload_size`.
 Status ValidateBulkHeader(const BulkHeader& header);
 // Checks that the payload of `header` is exactly chunk `index` of `object`.
 Status ValidateChunkHeader(const BulkHeader& header, const ObjectDescriptor& object,

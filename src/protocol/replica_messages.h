@@ -26,6 +26,7 @@ struct ReplicaProgress {
   uint64_t link_bytes = 0;             // Received for any purpose, since the process started.
   uint32_t transfer_count = 0;         // The copies of puts that it is receiving.
   std::optional<Duration> trial_time;  // Of the fetch up to a `chunk_limit`, once that has ended.
+  uint64_t activity_count = 0;         // See FetchOptions::on_activity.
 };
 
 struct StoreReplicaReply {

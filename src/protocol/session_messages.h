@@ -169,6 +169,7 @@ struct AbortPutNotice {
   static constexpr MessageType kType{Plane::kSession, "session.AbortPut"};
 
   PutId put;
+  bool has_upload_failed = false;  // The client could not send the object to the entry node.
 };
 
 struct GetRequest {

@@ -241,8 +241,7 @@ Task<Status> BulkServer::FinishUpload(BulkSocket& connection, Upload upload) {
     upload.error = completion.GetValue();
   }
   for (const uint32_t index : upload.damaged_indexes) {
-    const BulkHeader header{
-        .type = BulkFrameType::kDamagedChunk, .chunk_index = index, .chunk_count = index};
+    const BulkHeader header{.type = BulkFrameType::kDamagedChunk, .chunk_index = index};
     ROSTRUM_CO_RETURN_IF_ERROR(co_await connection.SendFrame(header));
   }
   co_return co_await connection.SendStatus(upload.error);

@@ -42,10 +42,11 @@ MutableByteView GetSegmentBuffer() {
 
 }  // namespace
 
-void SendBulkRequests(const FileDescriptor& socket, std::span<const BulkHeader> headers,
+void SendBulkRequests(const FileDescriptor& socket, std::vector<BulkHeader> headers,
                       ByteView last_payload) {
   if (headers.empty()) return;
-  SendBuffers buffers{std::as_bytes(headers), last_payload};
+  for (BulkHeader& header : headers) header = AddHeaderChecksum(header);
+  SendBuffers buffers{std::as_bytes(std::span(headers)), last_payload};
   if (!SendSome(socket, buffers).ok() || !buffers.IsEmpty()) shutdown(socket.get(), SHUT_RDWR);
 }
 
@@ -193,18 +194,21 @@ void BulkSocket::SetCorked(bool is_corked) {
   setsockopt(socket().get(), IPPROTO_TCP, TCP_CORK, &value, sizeof(value));
 }
 
-Task<Status> BulkSocket::SendFrame(const BulkHeader& header, ByteView payload) {
+Task<Status> BulkSocket::SendFrame(BulkHeader header, ByteView payload) {
   SetCorked(false);
-  return SendBytes({ViewBytes(header), payload}, nullptr);
+  header = AddHeaderChecksum(header);
+  auto send = SendBytes({ViewBytes(header), payload}, nullptr);
+  co_return co_await send;
 }
 
 Task<Status> BulkSocket::SendChunk(ObjectId object, uint32_t index, ChunkBuffer chunk,
                                    ChunkSender& sender, SendWindow* window) {
-  const BulkHeader header{.type = BulkFrameType::kChunk,
-                          .payload_size = static_cast<uint32_t>(chunk.data.size()),
-                          .object = object,
-                          .chunk_index = index,
-                          .checksum = chunk.checksum};
+  const BulkHeader header =
+      AddHeaderChecksum({.type = BulkFrameType::kChunk,
+                         .payload_size = static_cast<uint32_t>(chunk.data.size()),
+                         .object = object,
+                         .chunk_index = index,
+                         .checksum = chunk.checksum});
   uint64_t end_position = 0;  // Of the part that is being sent.
   SendFunction send_some = SendSome;
   Bytes private_payload;

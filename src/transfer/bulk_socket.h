@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <cstdint>
-#include <span>
 
 #include "base/checksum_copy.h"
 #include "net/async_socket.h"
@@ -30,7 +29,7 @@ struct ReceiveProgress {
 
 // Sends the frames without waiting. Requests are too small and few to fill a socket's buffer. If
 // they do, it shuts the socket down, so that its next receive fails.
-void SendBulkRequests(const FileDescriptor& socket, std::span<const BulkHeader> headers,
+void SendBulkRequests(const FileDescriptor& socket, std::vector<BulkHeader> headers,
                       ByteView last_payload = {});
 
 // Sends and receives the frames of one bulk connection. Every timeout counts from the last
@@ -71,7 +70,7 @@ class BulkSocket {
                                         StoreMode mode = StoreMode::kCached);
   Task<Status> DiscardPayload(uint32_t size);
 
-  Task<Status> SendFrame(const BulkHeader& header, ByteView payload = {});
+  Task<Status> SendFrame(BulkHeader header, ByteView payload = {});
   // Sends the payload in the parts that `window` admits, or at once if it is null.
   Task<Status> SendChunk(ObjectId object, uint32_t index, ChunkBuffer chunk, ChunkSender& sender,
                          SendWindow* window);

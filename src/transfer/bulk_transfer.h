@@ -31,6 +31,9 @@ struct FetchOptions {
   // all of them at once.
   std::vector<NodeId> holders;
   std::optional<SourceOffset> source_offset;  // Set if the copy is a segment of the sources'.
+  // If set, it is called while the call runs, whenever bytes have arrived, even less than a chunk,
+  // or a source has said that it waits for its producer or disk.
+  std::function<void()> on_activity;
 
   SourceOffset GetSourceOffset(const Copy& copy) const {
     return source_offset.value_or(SourceOffset{copy.GetDescriptor().id});

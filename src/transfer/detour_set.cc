@@ -237,7 +237,10 @@ void DetourSet::ReviewDetour(Detour& detour) {
   FetchPath& path = detour.path;
   if (detour.stage == Stage::kDropped) return;
   if (detour.stage == Stage::kProven) detour.trial_registration.reset();
-  if (!path.error().ok()) return DropDetour(detour);
+  // Other paths have won the chunks of its trial, so it could neither fail nor pass.
+  const bool is_overtaken = path.HasReachedChunkLimit() && !path.IsBusy() &&
+                            path.completed_chunk_count() < kTrialChunkCount;
+  if (!path.error().ok() || is_overtaken) return DropDetour(detour);
   const TransferTunables& tunables = services_.tunables;
   const std::optional<double> speedup = GetSpeedup(detour);
   const FetchPath* direct_path = FindDirectPath(path.route().source);

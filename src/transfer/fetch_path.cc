@@ -245,7 +245,7 @@ size_t FetchPath::ChooseBatchSize() const {
 }
 
 FetchPath::Connection* FetchPath::FindUnsaturatedConnection() {
-  if (!error_.ok() || chunk_limit_ == 0U) return nullptr;
+  if (!error_.ok() || HasReachedChunkLimit()) return nullptr;
   const size_t max_batch_count = IsForeground() && !chunk_limit_ ? 2 : 1;
   Connection* best = nullptr;
   bool is_any_waiting = false;

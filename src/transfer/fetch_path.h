@@ -67,6 +67,7 @@ class FetchPath {
   // Stops the path after `chunk_count` more chunks, which it requests one at a time.
   void LimitChunkCount(std::optional<uint32_t> chunk_count) { chunk_limit_ = chunk_count; }
   bool IsUnrestricted() const { return error_.ok() && !chunk_limit_; }
+  bool HasReachedChunkLimit() const { return chunk_limit_ == 0U; }
   // Requests one batch if a connection has room for a chunk that would arrive in `max_seconds`.
   bool RequestBatch(double max_seconds);
   // Requests `chunk` a second time if this path would bring it much sooner.

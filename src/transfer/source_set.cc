@@ -26,6 +26,7 @@ SourceSet::SourceSet(const FetchServices& services, std::shared_ptr<Copy> copy,
 
 void SourceSet::ReviewPaths(Duration remaining_time) {
   if (outcome_.IsReady()) return;
+  ReportActivity();
   RemoveFailedPaths();
   if (detours_) detours_->ReviewDetours();
   if (!direct_paths_.empty()) return AddPathsIfLate(remaining_time);
@@ -38,6 +39,14 @@ void SourceSet::ReviewPaths(Duration remaining_time) {
 void SourceSet::AppendPaths(std::vector<FetchPath*>& paths) {
   for (FetchPath& path : direct_paths_) paths.push_back(&path);
   if (detours_) detours_->AppendPaths(paths);
+}
+
+void SourceSet::ReportActivity() {
+  const uint64_t previous_bytes = std::exchange(reported_bytes_, listener_.GetReceivedBytes());
+  if (options_.on_activity && (reported_bytes_ > previous_bytes ||
+                               std::ranges::any_of(direct_paths_, &FetchPath::IsLimitedBySource))) {
+    options_.on_activity();
+  }
 }
 
 ReadTarget SourceSet::MakeTarget(size_t position) const {
@@ -55,7 +64,7 @@ void SourceSet::RemoveFailedPaths() {
     error_ = path.error();
     if (error_.code() == ErrorCode::kUnavailable) {
       unreachable_targets_.push_back(path.target());
-      retry_time_ = services_.loop.MakeDeadline(services_.silence_timeout / 4);
+      failure_time_ = services_.loop.GetTime();
       failure_bytes_ = queue_.stored_bytes();
     } else {
       failed_sources.push_back(path.route().source);
@@ -106,9 +115,14 @@ void SourceSet::AddPathsIfLate(Duration remaining_time) {
 }
 
 // A path may only have stalled, and a large object must not stay on its detours for that. Their
-// progress shows that the source is alive.
+// progress shows that the source is alive. Without any, the retry waits until the detours to a dead
+// source would have failed, and then no state of the detours can prevent it.
 void SourceSet::RetryDirectPaths() {
-  if (!services_.loop.HasPassed(retry_time_) || queue_.stored_bytes() == failure_bytes_) return;
+  constexpr int kMaxDelayFactor = 5;
+  const Duration delay = queue_.stored_bytes() > failure_bytes_
+                             ? services_.silence_timeout / 4
+                             : kMaxDelayFactor * services_.silence_timeout;
+  if (!services_.loop.HasPassed(failure_time_ + delay)) return;
   for (ReadTarget& target : std::exchange(unreachable_targets_, {}))
     direct_paths_.emplace_back(services_, std::move(target), queue_, listener_);
 }

@@ -25,6 +25,7 @@ class SourceSet {
 
  private:
   ReadTarget MakeTarget(size_t position) const;
+  void ReportActivity();
   void RemoveFailedPaths();
   void AddNextSource();
   bool HasUnusedHolder() const;
@@ -45,8 +46,9 @@ class SourceSet {
   Status error_{ErrorCode::kUnavailable, "the fetch has no source"};
   std::vector<ReadTarget> unreachable_targets_;  // In this round.
   uint64_t round_start_bytes_;
-  TimePoint retry_time_;
-  uint64_t failure_bytes_ = 0;  // What was stored when a direct path last failed.
+  uint64_t reported_bytes_ = listener_.GetReceivedBytes();
+  TimePoint failure_time_;      // When a direct path last failed.
+  uint64_t failure_bytes_ = 0;  // What was stored then.
   std::list<FetchPath> direct_paths_;
   std::optional<DetourSet> detours_;  // Empty if the fetch takes none. It refers to the paths.
 };

@@ -140,9 +140,9 @@ void TcpReadState::SendUnsentRequests() {
   // A later receiver sends the requests when it starts.
   if (busy_socket_ == nullptr || !busy_socket_->loop().IsCurrentThread()) return;
   const FileDescriptor& socket = busy_socket_->socket();
-  const std::vector<BulkHeader> requests = TakeUnsentRequests();
+  std::vector<BulkHeader> requests = TakeUnsentRequests();
   lock.unlock();
-  SendBulkRequests(socket, requests);
+  SendBulkRequests(socket, std::move(requests));
 }
 
 void TcpReadState::PostOutcome(std::unique_lock<std::mutex>& lock, Result<BatchOutcome> outcome) {
@@ -222,7 +222,7 @@ Task<Result<FileDescriptor>> TcpReadState::OpenSocket(EpollLoop& loop) const {
   }
   if (socket.GetValue().ok() && route_.relay) {
     const BulkHeader header{.type = BulkFrameType::kOpenDetour, .payload_size = sizeof(NodeId)};
-    SendBulkRequests(*socket.GetValue(), {&header, 1}, ViewBytes(route_.source));
+    SendBulkRequests(*socket.GetValue(), {header}, ViewBytes(route_.source));
   }
   co_return std::move(socket.GetValue());
 }

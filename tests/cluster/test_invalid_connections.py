@@ -151,6 +151,7 @@ def test_stalled_handshakes_expire_and_block_no_client(open_socket):
 def test_oversized_length(open_socket, token, plane, size):
     connection = open_socket()
     write_chunk_header = struct.pack("<HHI32x", 3, 0, size)
+    write_chunk_header += struct.pack("<Q", compute_crc64(write_chunk_header))
     header = write_chunk_header if plane == BULK_PLANE else make_frame(1, 1, payload_size=size)
     connection.sendall(exchange_hellos(connection, token, plane) + header)
     assert len(read_until_closed(connection)) < 4096

@@ -28,7 +28,7 @@ std::pair<Bytes, bool> ParseStream(ByteView stream, size_t read_size) {
 }
 
 void ParseBulkFrame(ByteView input) {
-  const auto header = ConsumeValue<BulkHeader>(input);
+  const BulkHeader header = AddHeaderChecksum(ConsumeValue<BulkHeader>(input));
   if (!ValidateBulkHeader(header).ok()) return;
   ROSTRUM_CHECK(header.payload_size <= kMaxChunkBytes);
   std::ignore = DecodeBulkStatus(input, ComputeChecksum(input));

@@ -259,7 +259,8 @@ bool SimulatedTransfer::Connection::IsRouteOpen() const {
   }
   return std::ranges::adjacent_find(hops_, [&](NodeId sender, NodeId receiver) {
            return network.IsPaused(sender) || network.IsLinkBlocked(sender, receiver) ||
-                  network.IsLinkBlocked(receiver, sender);
+                  network.IsLinkBlocked(receiver, sender) ||
+                  plane_.failed_paths.contains({sender, receiver});
          }) == hops_.end();
 }
 

@@ -28,6 +28,8 @@ struct SimulatedBulkPlane {
   size_t adapter_count = 1;  // Of each node.
   // These silently drop the chunks of direct paths. Messages and detours use another adapter.
   std::set<std::pair<NodeId, uint8_t>> failed_adapters;
+  // From a sender to a receiver. These silently drop chunks, but not messages.
+  std::set<std::pair<NodeId, NodeId>> failed_paths;
   TransferTunables tunables;  // For the nodes that start later.
   std::map<NodeId, SimulatedTransfer*> transfers;
 };

@@ -19,14 +19,13 @@ class TcpBulkConnection : public BulkConnection {
                             .payload_size = static_cast<uint32_t>(data.size()),
                             .object = object.id,
                             .chunk_index = index,
-                            .chunk_count = index,
                             .checksum = checksum};
-    return SendBlocking(socket_, {ViewBytes(header), data}, check_stall);
+    return SendFrame(header, data, check_stall);
   }
 
   Result<std::vector<uint32_t>> FinishUpload(const StallCheck& check_stall) override {
     const BulkHeader request{.type = BulkFrameType::kFinishWrites};
-    ROSTRUM_RETURN_IF_ERROR(SendBlocking(socket_, {ViewBytes(request)}, check_stall));
+    ROSTRUM_RETURN_IF_ERROR(SendFrame(request, {}, check_stall));
     std::vector<uint32_t> damaged_indexes;
     while (true) {
       const Result<BulkHeader> header = ReceiveReply(check_stall);
@@ -47,7 +46,7 @@ class TcpBulkConnection : public BulkConnection {
                              .object = object.id,
                              .chunk_index = first_index,
                              .chunk_count = chunk_count};
-    ROSTRUM_RETURN_IF_ERROR(SendBlocking(socket_, {ViewBytes(request)}, check_stall));
+    ROSTRUM_RETURN_IF_ERROR(SendFrame(request, {}, check_stall));
     for (uint32_t index = first_index; index < first_index + chunk_count; ++index) {
       const Result<BulkHeader> header = ReceiveReply(check_stall);
       ROSTRUM_RETURN_IF_ERROR(header);
@@ -57,11 +56,15 @@ class TcpBulkConnection : public BulkConnection {
       ROSTRUM_RETURN_IF_ERROR(VerifyChunkChecksum(*header, ComputeChecksum(buffer)));
       ROSTRUM_RETURN_IF_ERROR(receiver.on_verified(index, header->checksum));
     }
-    const BulkHeader end{.type = BulkFrameType::kEndReads};
-    return SendBlocking(socket_, {ViewBytes(end)}, check_stall);
+    return SendFrame({.type = BulkFrameType::kEndReads}, {}, check_stall);
   }
 
  private:
+  Status SendFrame(BulkHeader header, ByteView payload, const StallCheck& check_stall) {
+    header = AddHeaderChecksum(header);
+    return SendBlocking(socket_, {ViewBytes(header), payload}, check_stall);
+  }
+
   // Skips keepalive frames, and returns the error that a kStatus frame carries.
   Result<BulkHeader> ReceiveReply(const StallCheck& check_stall) {
     BulkHeader header;

@@ -55,11 +55,12 @@ struct PutReservation::AbortGuard {
 
   void Abort() {
     if (const auto target = std::exchange(connection, {}).lock()) {
-      target->Send(session::AbortPutNotice{put});
+      target->Send(session::AbortPutNotice{put, has_upload_failed});
     }
   }
 
   PutId put;
+  bool has_upload_failed = false;
   std::weak_ptr<Connection> connection;  // Empty once the attempt has ended.
 };
 
@@ -112,6 +113,7 @@ Result<uint64_t> PutReservation::WriteObject(const ObjectMemory& source, Session
   Result<uint64_t> checksum = session.bulk_client.Upload(
       {reply_.object, remote->nodes.front(), *connection(), attempt_number}, source, call);
   if (checksum.ok() || checksum.code() == ErrorCode::kCancelled) return checksum;
+  abort_guard_->has_upload_failed = !call.HasExpired();
   return MakeError(ErrorCode::kUnavailable, "cannot upload {:?} to node {:?}: {}",
                    reply_.object.name, remote->nodes.front().name, checksum.status().message());
 }

@@ -58,9 +58,10 @@ void PutCopies::RequestPlan() {
 }
 
 Task<> PutCopies::Start(bool may_forward) {
-  if (!object_.IsInline())
-    slow_entry_node_ = services_.rates.GetSlowEntryNode(services_.loop.GetTime());
-  state_.may_restart_upload = !slow_entry_node_;
+  if (!object_.IsInline()) {
+    avoided_entry_nodes_ = services_.rates.ListAvoidedEntryNodes(services_.loop.GetTime());
+    state_.may_restart_upload = !services_.rates.GetSlowEntryNode(services_.loop.GetTime());
+  }
   if (!services_.use_idle_peer_placement) consumer_nodes_ = services_.hints.GetConsumers(object_);
   co_await UpdateAdmissionClass(services_, object_, admission_);
   const bool is_forwarded = may_forward && services_.store.ShouldForward(object_) &&
@@ -261,7 +262,7 @@ void PutCopies::ApplyAction(const PutAction& action) {
           .is_hedge = std::ranges::any_of(targets_, std::not_fn(&PutTarget::IsActive))};
       if (const auto node = ChooseConsumerNode()) return AddTarget(*node, true, role);
       if (const auto node = ChooseStandbyNode({})) return AddTarget(*node, false, role);
-      if (std::exchange(slow_entry_node_, std::nullopt)) return;
+      if (!std::exchange(avoided_entry_nodes_, {}).empty()) return;
       state_.may_add_target = false;
       retry_time_ =
           std::min(retry_time_, services_.loop.MakeDeadline(services_.hedge.GetTimeout()));
@@ -372,7 +373,7 @@ Task<> PutCopies::QueryConsumers(Duration wait_time) {
 
 bool PutCopies::IsCandidate(std::optional<NodeId> slow_node, NodeId node, DomainId domain) const {
   return !IsDomainCovered(domain, slow_node) && !Contains(failed_nodes_, node) &&
-         (progress_.entry_node || node != slow_entry_node_) &&
+         (progress_.entry_node || !Contains(avoided_entry_nodes_, node)) &&
          std::ranges::find(targets_, node, &PutTarget::node) == targets_.end();
 }
 

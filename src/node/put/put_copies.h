@@ -121,12 +121,12 @@ class PutCopies {
   PutProgress progress_;
   PutState state_;
   Duration consumer_query_delay_ = GetMaxConsumerQueryDelay();
-  std::optional<DomainId> local_domain_;   // Set while the local copy counts as protection.
-  std::optional<NodeId> slow_entry_node_;  // It takes the upload only if no other node does.
-  std::vector<NodeId> failed_nodes_;       // Not tried again before `retry_time_`.
-  TimePoint retry_time_ = kNoDeadline;     // Set while no candidate is left.
-  uint32_t busy_node_count_ = 0;           // The targets that have declined for a busy link.
-  bool has_reserved_ = false;              // AwaitReservations has succeeded.
+  std::optional<DomainId> local_domain_;  // Set while the local copy counts as protection.
+  std::vector<NodeId> avoided_entry_nodes_;
+  std::vector<NodeId> failed_nodes_;    // Not tried again before `retry_time_`.
+  TimePoint retry_time_ = kNoDeadline;  // Set while no candidate is left.
+  uint32_t busy_node_count_ = 0;        // The targets that have declined for a busy link.
+  bool has_reserved_ = false;           // AwaitReservations has succeeded.
   std::optional<TimePoint> claim_wait_start_time_;
   TimePoint claim_time_;
   Status last_refusal_;

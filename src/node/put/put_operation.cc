@@ -135,6 +135,11 @@ Task<Status> PutOperation::AttemptCopyReservation(TimePoint deadline) {
   co_return status;
 }
 
+void PutOperation::RecordFailedUpload() {
+  if (copies_ && !copies_->local_copy())
+    services_.rates.RecordUnreachableEntryNode(copies_->GetEntryNode(), services_.loop.GetTime());
+}
+
 void PutOperation::TakeReplicas() {
   AdmissionClass admission = copies_->admission();
   admission.missing_replica_count = 0;

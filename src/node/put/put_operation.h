@@ -43,6 +43,8 @@ class PutOperation {
   // and Commit returns that decision.
   bool is_decided() const { return decision_.has_value(); }
   Status GetRefusal() const { return decision_ ? decision_->status() : Status(); }
+  // Makes this node's next uploads avoid the entry node. Requires Reserve.
+  void RecordFailedUpload();
   const PutCopies& copies() const { return copies_.value(); }
 
   // Waits for the session's earlier puts to the name and for complete copies with `checksum`, and

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <optional>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/clock.h"
@@ -30,6 +32,7 @@ struct PutRates {
   uint64_t hedged_bytes = 0;        // Received by hedges, likewise.
   NodeId slow_entry_node{};         // Of the last upload that has restarted.
   TimePoint slow_entry_end_time = TimePoint::min();
+  std::map<NodeId, TimePoint> unreachable_entry_end_times;  // A client's upload to them has failed.
 
   double GetFullLinkRate() const { return tunables.full_link_share * reference_rate; }
   bool IsConfirmed(TimePoint now) const { return now < confirmation_end_time; }
@@ -37,6 +40,21 @@ struct PutRates {
     return now < slow_entry_end_time ? std::optional(slow_entry_node) : std::nullopt;
   }
 
+  // Returns the nodes that take an upload only if no other node does.
+  std::vector<NodeId> ListAvoidedEntryNodes(TimePoint now) const {
+    std::vector<NodeId> nodes;
+    if (const std::optional<NodeId> node = GetSlowEntryNode(now)) nodes.push_back(*node);
+    for (const auto& [node, end_time] : unreachable_entry_end_times) {
+      if (now < end_time) nodes.push_back(node);
+    }
+    return nodes;
+  }
+
+  void RecordUnreachableEntryNode(NodeId node, TimePoint now) {
+    std::erase_if(unreachable_entry_end_times,
+                  [&](const auto& entry) { return entry.second <= now; });
+    unreachable_entry_end_times[node] = now + tunables.confirmation_lifetime;
+  }
   void RecordSlowEntryNode(NodeId node, TimePoint now) {
     slow_entry_node = node;
     slow_entry_end_time = now + tunables.confirmation_lifetime;

@@ -24,7 +24,8 @@ PutTarget::PutTarget(PutServices& services, PutProgress& put, NodeId node,
              .domain = services.view.map().FindNode(node)->domain,
              .slow_node = role.slow_node},
       meter_(request_.object.chunk_size),
-      progress_time_(start_time_) {
+      progress_time_(start_time_),
+      activity_time_(start_time_) {
   const ObjectDescriptor& object = request_.object;
   if (!request_.sources.empty()) state_.source = request_.sources.front();
   if (role.slow_node) {
@@ -92,7 +93,7 @@ void PutTarget::RequireDurability(Durability durability) {
 // A repeated first request could create a second lease, so the request after it has the change.
 void PutTarget::RestartPolling() {
   meter_.Stop();
-  progress_time_ = services_.loop.GetTime();
+  progress_time_ = activity_time_ = services_.loop.GetTime();
   if (state_.phase != TargetPhase::kReceiving) return;
   polling_.CancelAll();
   polling_.Spawn(PollUntilClaimed());
@@ -184,7 +185,16 @@ void PutTarget::RecordProgress(const ReplicaProgress& progress) {
       std::exchange(link_bytes_, link_bytes) < link_bytes && node() != put_.entry_node;
   if (!may_advance || new_bytes > 0 || has_queue_advanced) progress_time_ = now;
 
-  state_.due_time = now + GetPollInterval() + GetSilenceTimeout();
+  if (!may_advance || new_bytes > 0 || progress.activity_count > activity_count_ ||
+      node() == put_.entry_node) {
+    activity_time_ = now;
+  }
+  activity_count_ = std::max(activity_count_, progress.activity_count);
+
+  // A target whose fetch gets nothing is silent although it reports. Neither the load of its link
+  // nor a budget excuses that, because even a full link gives each transfer some bytes.
+  const TimePoint stall_time = activity_time_ + services_.view.settings().failure_timeout / 2;
+  state_.due_time = std::min(now + GetPollInterval(), stall_time) + GetSilenceTimeout();
   if (state_.received_bytes < size) return;
   state_.phase = TargetPhase::kSyncing;
   const bool is_durable = request_.durability == Durability::kDisk;

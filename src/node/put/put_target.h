@@ -89,6 +89,8 @@ class PutTarget {
   bool is_busy_ = false;
   uint64_t link_bytes_ = 0;  // The last sum of the counters of the links at both ends.
   TimePoint progress_time_;  // When the copy, or a queue that it waits in, last advanced.
+  uint64_t activity_count_ = 0;
+  TimePoint activity_time_;  // When its fetch was last active, or had nothing to fetch.
   Status failure_;
   std::shared_ptr<void> progress_registration_;
   TaskGroup polling_;

@@ -33,6 +33,7 @@ struct ReplicaReceiver::Lease {
   std::vector<NodeId> sources;
   std::optional<uint32_t> chunk_limit;
   std::optional<Duration> trial_time;
+  uint64_t activity_count = 0;
   Status failure;  // Not reported to the coordinator yet.
   Notifier changed;
   TaskGroup filling;
@@ -223,7 +224,7 @@ Task<> ReplicaReceiver::FillAndClaim(Lease& lease, Durability durability) {
 
 Task<Status> ReplicaReceiver::FetchChunks(Lease& lease) {
   if (lease.chunk_limit == 0) co_return Status();
-  FetchOptions options{.sources = lease.sources};
+  FetchOptions options{.sources = lease.sources, .on_activity = [&] { ++lease.activity_count; }};
   if (lease.chunk_limit && lease.chunk_limit < lease.copy->GetDescriptor().GetChunkCount()) {
     options.chunk_indexes.resize(*lease.chunk_limit);
     std::iota(options.chunk_indexes.begin(), options.chunk_indexes.end(), 0);
@@ -247,7 +248,8 @@ ReplicaProgress ReplicaReceiver::GetProgress(const Lease& lease) const {
   return {.received_bytes = lease.copy->GetReadyBytes(),
           .link_bytes = transfer_.GetCounters().received_bytes,
           .transfer_count = static_cast<uint32_t>(fetching_leases_.size()),
-          .trial_time = lease.trial_time};
+          .trial_time = lease.trial_time,
+          .activity_count = lease.activity_count};
 }
 
 void ReplicaReceiver::SendProgress(const Lease& lease) {

@@ -151,7 +151,8 @@ Task<Result<session::PutReply>> PutHandlers::CommitPut(session::CommitPutRequest
 }
 
 void PutHandlers::AbortPut(const session::AbortPutNotice& notice) {
-  open_puts_.erase(notice.put);
+  if (const auto put = open_puts_.extract(notice.put); put && notice.has_upload_failed)
+    put.mapped()->operation.RecordFailedUpload();
   for (auto [entry, end] = committing_puts_.equal_range(notice.put); entry != end; ++entry) {
     entry->second->is_aborted = true;
   }

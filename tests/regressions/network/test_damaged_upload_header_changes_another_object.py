@@ -1,15 +1,6 @@
-"""One bit that the network damages in an upload changes the acknowledged bytes of another object.
+"""A damaged object id in an upload's chunk header changes no other object.
 
-Trigger: a client uploads over TCP while a client of the same node has an open `allocate`. The
-network flips one bit, once: the lowest of the object id's counter in one chunk header.
-
-Cause: no checksum covers a BulkHeader (src/net/bulk_frame.h), and a node's object ids are
-consecutive (PutServices::GenerateObjectId), so the damaged id names the neighboring put.
-BulkServer::ReceiveChunk (src/transfer/bulk_server.cc) looks up any copy by that id, and
-ReceiveChunkIntoCopy writes the payload into the arena, over the bytes that the local producer has
-stored there. At the commit, WriteChunks (src/client/put/put_reservation.cc) computes the checksums
-from that memory, so the mixed object is replicated and acknowledged. The upload itself lacks the
-chunk, which FinishUpload does not report, so that put waits for its whole timeout.
+Object ids are consecutive, so the flipped bit names the open `allocate` of another client.
 """
 
 import numpy as np
@@ -34,7 +25,7 @@ DAMAGE_RULES = """table ip damage {
 """
 
 
-def run_puts(create_cluster, shape_network, damages_header):
+def run_puts(create_cluster, shape_network):
     """Return the counts of foreign bytes in the allocated objects, and the uploads' errors."""
     cluster = create_cluster(3, ram="128MB")
     network = shape_network(cluster)
@@ -48,22 +39,19 @@ def run_puts(create_cluster, shape_network, damages_header):
         uploader.put("upload/first", upload)
         with producer.allocate(f"field/{index}", (OBJECT_BYTES,), "u1") as writer:
             writer.data[:] = ALLOCATED_VALUE
-            if damages_header:
-                run_program("nft", "-f", "-", input=DAMAGE_RULES)
+            run_program("nft", "-f", "-", input=DAMAGE_RULES)
             errors.append(capture_error(uploader.put, f"upload/{index}", upload, timeout=10))
-            if damages_header:
-                table = run_program("nft", "list", "table", "ip", "damage").stdout
-                assert "counter packets 1 " in table, table
-                run_program("nft", "delete", "table", "ip", "damage")
+            table = run_program("nft", "list", "table", "ip", "damage").stdout
+            assert "counter packets 1 " in table, table
+            run_program("nft", "delete", "table", "ip", "damage")
         data = network.connect(cluster.nodes[2]).get(f"field/{index}").data
         foreign_byte_counts.append(int(np.count_nonzero(data != ALLOCATED_VALUE)))
     return foreign_byte_counts, [error for error in errors if error]
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.tmpfs
 def test_damaged_upload_header_changes_no_other_object(create_cluster, shape_network):
-    foreign_byte_counts, errors = run_puts(create_cluster, shape_network, damages_header=True)
+    foreign_byte_counts, errors = run_puts(create_cluster, shape_network)
     print(foreign_byte_counts, errors)
     assert foreign_byte_counts == [0, 0], "an acknowledged version has bytes of another object"
     assert not errors, "an upload did not repeat its damaged chunk"

@@ -1,12 +1,4 @@
-"""After an outage of 1 s, a get waits for a slow relay and does not retry its healthy direct path.
-
-Trigger: the paths from the holders to the reader drop packets for 1 s. The paths from the holders
-to the only relay are slow, but not silent.
-
-Cause: SourceSet::RetryDirectPaths (src/transfer/source_set.cc) measures the detours' progress by
-ChunkQueue::stored_bytes, so it waits for a whole chunk of 1 MiB. Without a direct path,
-SourceSet::ReviewPaths does not reach AddPathsIfLate either, so no other relay is tried.
-"""
+"""After an outage of 1 s, a get returns to its direct path although a slow relay still delivers."""
 
 import concurrent.futures
 import time
@@ -21,7 +13,7 @@ TIMEOUT = 30
 MAX_SECONDS = 10
 
 
-def measure_get(create_cluster, shape_network, relay_path_rate):
+def measure_get(create_cluster, shape_network):
     cluster = create_cluster(4, ram="200MB", shards=1)
     network = shape_network(cluster)
     use_ethernet_packets(network, cluster.nodes)
@@ -29,7 +21,7 @@ def measure_get(create_cluster, shape_network, relay_path_rate):
     holders = cluster.get_holders(info)
     relay, reader_node = (node for node in cluster.nodes if node not in holders)
     reader = network.connect(reader_node)
-    network.limit_paths(*(([holder], [relay], relay_path_rate) for holder in holders))
+    network.limit_paths(*(([holder], [relay], RELAY_PATH_RATE) for holder in holders))
     paths = [match_path(holder, reader_node) for holder in holders]
     replace_rules(*(f"{path} meta length > 1000 drop" for path in paths))
 
@@ -44,8 +36,7 @@ def measure_get(create_cluster, shape_network, relay_path_rate):
         return get.result()
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.tmpfs
 def test_get_returns_to_its_direct_path(create_cluster, shape_network):
-    seconds, error = measure_get(create_cluster, shape_network, RELAY_PATH_RATE)
+    seconds, error = measure_get(create_cluster, shape_network)
     assert seconds < MAX_SECONDS, f"the direct paths were healthy from 1 s on; {error}"

@@ -1,16 +1,4 @@
-"""With one cut path to a busy consumer's node, every put of a producer takes half of its timeout.
-
-Trigger: the path between one producer's node and its consumer's node is cut, while twelve other
-puts keep the consumer's link busy. Other nodes are idle. The symptom equals that of the known stall
-of one put in 7,200 (journal/time-at-full-size.md).
-
-Cause: the put's messages pass the cut through a relay (TcpRpc::ConnectDetour), so the target is not
-silent. Its chunks take no detour, because DetourSet::BypassCutPaths gives up on a contended link,
-and ReplicaReceiver::FetchChunks retries without telling the coordinator. There, the others' bytes
-count as progress (`has_queue_advanced` in PutTarget::RecordProgress), and PutPlanner::IsQueued
-explains the wait by the receiver's full link, although puts share a link and never queue. That
-lasts until MayMissDeadline, at half of the timeout. The next put chooses the same target.
-"""
+"""A put is hedged within seconds if its path to a busy consumer's node is cut."""
 
 import time
 
@@ -25,7 +13,7 @@ TIMEOUT = 60
 MAX_SECONDS = 20
 
 
-def measure_slowest_put(create_cluster, shape_network, has_cut, other_producer_count):
+def measure_slowest_put(create_cluster, shape_network):
     cluster = create_cluster(7, ram="300MB", disk="1GB", shards=1)
     network = shape_network(cluster, link_rate="40MB")
     producer_node, *other_nodes, _, _, consumer_node = cluster.start().nodes
@@ -36,10 +24,9 @@ def measure_slowest_put(create_cluster, shape_network, has_cut, other_producer_c
     with consume_events(network, consumer_node, subscription):
         for _ in range(2):  # The producer's node learns the consumer from the replies.
             producer.put("snapshot/0", bytes(8 * MIB))
-        with run_producers(network, other_nodes, other_producer_count, 2 * MIB):
-            if has_cut:
-                path = [producer_node], [consumer_node]
-                network.limit_paths((*path, 0), (*reversed(path), 0))
+        with run_producers(network, other_nodes, OTHER_PRODUCER_COUNT, 2 * MIB):
+            path = [producer_node], [consumer_node]
+            network.limit_paths((*path, 0), (*reversed(path), 0))
             # The first put meets the cut connection, and is hedged at once.
             while len(durations) < 3 and max(durations, default=0) < MAX_SECONDS:
                 with network.enter_host(producer_node):
@@ -52,8 +39,7 @@ def measure_slowest_put(create_cluster, shape_network, has_cut, other_producer_c
     return max(durations)
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.tmpfs
 def test_put_is_hedged_beside_a_cut_path(create_cluster, shape_network):
-    seconds = measure_slowest_put(create_cluster, shape_network, True, OTHER_PRODUCER_COUNT)
+    seconds = measure_slowest_put(create_cluster, shape_network)
     assert seconds < MAX_SECONDS, "a target that received nothing was not hedged"

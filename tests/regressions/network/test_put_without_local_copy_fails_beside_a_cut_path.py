@@ -1,16 +1,4 @@
-"""Every put of a producer times out while one path, to its consumer's node, is cut.
-
-Trigger: the producer's node stores no copy of the object, because it has no capacity or is
-draining, and the path between its host and the consumer's node is cut or drops large packets. Four
-other nodes are idle and reachable.
-
-Cause: without a local copy, the first target that reserves becomes the node to which the client
-uploads (PutTarget::RecordReply). PutCopies::ApplyAction always tries the consumer's node first, and
-its reservation passes the cut through a relay (TcpRpc::ConnectDetour) or is a small packet. The
-client's upload takes no detour and fails. PutOperation::AbortAttempt (src/client/put) only aborts
-the attempt: the node learns no cause, and RestartSlowUpload needs a received chunk. So each further
-attempt, and each later put, chooses the same node.
-"""
+"""A producer whose node stores no copy continues while its path to the consumer's node is faulty."""
 
 import time
 
@@ -56,7 +44,6 @@ def run_puts(create_cluster, shape_network, fault):
         return put_objects(10)
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.tmpfs
 @pytest.mark.parametrize("fault", ["cut", "large_packets"])
 def test_put_without_a_local_copy_continues_beside_a_faulty_path(

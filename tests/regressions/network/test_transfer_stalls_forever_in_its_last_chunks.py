@@ -1,19 +1,8 @@
-"""A transfer between healthy nodes stops permanently in its last chunks, after the faults end.
+"""A get finishes after short connection faults near its end.
 
-This fits the known stall of one put in 7,200 (journal/time-at-full-size.md). A put's target runs
-the same code, and only a hedge ends its stall. A get has none: every later get of that version on
-that node joins the stalled fetch (ObjectFetcher::KeepUntilFinished) and times out.
-
-Trigger: 1.5 s of congestion. Both holders answer 260 ms late, so the reader tries detours, which
-are silent. Near the end of the transfer, one holder's connections are reset, and one connection of
-the other goes silent. The window is about two chunks wide, so several readers try different points.
-
-Cause: a detour in its trial may request two chunks (DetourSet::StartTrials, LimitChunkCount). When
-duplicates on another path win both, FetchPath::AbandonChunk closes its connection and does not
-restore `chunk_limit_`. The detour then has no connection, no completed chunk and no right to
-request one, so it can neither fail nor pass: DetourSet::ReviewDetour returns early. It also blocks
-new trials. Once the last direct path fails, DetourSet::BypassCutPaths returns true because a detour
-exists, and SourceSet::RetryDirectPaths waits for a stored chunk, which nothing has requested.
+Both holders answer 260 ms late, so the reader tries detours, which are silent. Near the end of the
+transfer, one holder's connections are reset, and one connection of the other goes silent. The
+window is about two chunks wide, so several readers try different points.
 """
 
 import concurrent.futures
@@ -29,7 +18,7 @@ CHUNK_BYTES = 256 * 1024
 OBJECT_BYTES = 16 * CHUNK_BYTES
 READER_COUNT = 16
 PATH_RATE = 10_000_000
-MAX_ROUND_COUNT = 3  # A quarter of the readers stalls.
+MAX_ROUND_COUNT = 3
 MATCH_CHUNKS = "oifname != core meta l4proto tcp meta length > 4000"
 SET_RESET_FLAG = "@th,104,8 set 0x14"
 
@@ -52,7 +41,7 @@ def inject_connection_faults(first_holder, second_holder, relay, readers):
     replace_rules(*rules, sets=sets)
 
 
-def list_stalled_gets(create_cluster, shape_network, starts_detours):
+def list_stalled_gets(create_cluster, shape_network):
     """Return the errors of gets that began seconds after the last fault."""
     # The readers share a rack, so their only relay is the third node.
     cluster = create_cluster(3, rack_count=3, ram="200MB", shards=1)
@@ -79,7 +68,7 @@ def list_stalled_gets(create_cluster, shape_network, starts_detours):
     network.limit_paths(*(([holder], [node], PATH_RATE) for holder in holders for node in readers))
     inject_connection_faults(*holders, relay, readers)
     with concurrent.futures.ThreadPoolExecutor(READER_COUNT) as pool:
-        for holder in holders if starts_detours else []:
+        for holder in holders:
             holder.freeze()
         first_gets = [pool.submit(get_object, reader, 5) for reader in readers]
         time.sleep(0.26)
@@ -95,9 +84,8 @@ def list_stalled_gets(create_cluster, shape_network, starts_detours):
     return errors
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.tmpfs
 def test_version_is_readable_after_short_connection_faults(create_cluster, shape_network):
     for _ in range(MAX_ROUND_COUNT):
-        errors = list_stalled_gets(create_cluster, shape_network, starts_detours=True)
+        errors = list_stalled_gets(create_cluster, shape_network)
         assert not errors, f"{len(errors)} of {READER_COUNT} nodes cannot read on a healthy network"

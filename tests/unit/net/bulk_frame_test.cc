@@ -18,12 +18,15 @@ TEST(BulkFrameTest, DamagedStatusIsNotTakenForAnother) {
   }
 }
 
-TEST(BulkFrameTest, DamagedIndexOfAnUploadIsInvalid) {
-  for (const BulkFrameType type : {BulkFrameType::kWriteChunk, BulkFrameType::kDamagedChunk}) {
-    BulkHeader header{.type = type, .chunk_index = 3, .chunk_count = 3};
-    EXPECT_TRUE(ValidateBulkHeader(header).ok());
-    header.chunk_index = 2;
-    EXPECT_EQ(ValidateBulkHeader(header).code(), ErrorCode::kCorruption);
+TEST(BulkFrameTest, EveryDamagedBitOfAHeaderIsDetected) {
+  const BulkHeader header = AddHeaderChecksum(
+      {.type = BulkFrameType::kWriteChunk, .payload_size = 5, .object = {1, 2}, .chunk_index = 3});
+  EXPECT_TRUE(ValidateBulkHeader(header).ok());
+  for (size_t bit_index = 0; bit_index < 8 * sizeof(header); ++bit_index) {
+    BulkHeader damaged_header = header;
+    std::as_writable_bytes(std::span(&damaged_header, 1))[bit_index / 8] ^= std::byte{1}
+                                                                            << (bit_index % 8);
+    EXPECT_EQ(ValidateBulkHeader(damaged_header).code(), ErrorCode::kCorruption) << bit_index;
   }
 }
 

@@ -220,7 +220,8 @@ TEST_F(NodeNetworkTest, ServerRejectsItsOwnProof) {
 TEST_F(NodeNetworkTest, ServerReportsItsFormatVersionToAnotherVersion) {
   const FileDescriptor socket = ConnectWithoutHandshake();
   HandshakePreamble preamble{.format_version = kWireFormatVersion + 1};
-  EXPECT_THAT(CheckPreamble(ViewBytes(preamble)).message(), testing::HasSubstr("uses version 4"));
+  EXPECT_THAT(CheckPreamble(ViewBytes(preamble)).message(),
+              testing::HasSubstr("uses version " + std::to_string(kWireFormatVersion)));
   SendBytes(socket, ViewBytes(preamble));
   ASSERT_TRUE(ReceiveBlocking(socket, ViewMutableBytes(preamble), CheckStall).ok());
   EXPECT_EQ(preamble.format_version, kWireFormatVersion);

@@ -135,6 +135,25 @@ TEST_F(LargePutTest, SlowUploadRestartsOnceOnAnotherNode) {
   EXPECT_THAT(UploadSlowly(), testing::Pair("n1", false));
 }
 
+TEST_F(LargePutTest, UploadsAvoidEveryNodeThatTheClientCouldNotReach) {
+  JoinGroup(1);
+  producer_->host().process->store->SetUsableShares({.bytes = 0});
+  const auto fail_upload = [&] {
+    const session::BeginPutRequest request{{put_, "snapshot/0", kLargeObjectBytes},
+                                           kLargePutTimeout};
+    const auto reply = loop_.RunTask(producer_->Call(request, kLargePutTimeout));
+    producer_->Send(session::AbortPutNotice{put_, /*has_upload_failed=*/true});
+    loop_.RunFor(100ms);
+    return std::get<session::RemoteLocation>(reply->location).nodes.front().name;
+  };
+  std::set<std::string> entry_nodes;
+  while (entry_nodes.size() + 1 < space_.hosts().size())
+    ASSERT_TRUE(entry_nodes.insert(fail_upload()).second);
+  EXPECT_TRUE(entry_nodes.contains(fail_upload()));
+  loop_.RunFor(PutTunables().confirmation_lifetime);
+  EXPECT_EQ(fail_upload(), "n1");
+}
+
 class LaggingConsumerTest : public LargePutTest {
  protected:
   LaggingConsumerTest()

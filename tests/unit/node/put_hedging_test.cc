@@ -24,6 +24,7 @@ class PutHedgingTest : public testing::TestWithParam<std::tuple<uint64_t, bool>>
 
   struct Burst {
     Duration max_put_time{};
+    Duration last_put_time{};  // Of the flow that was added last.
     Duration max_delivery_time{};
     uint32_t failure_count = 0;
     uint32_t consumer_replica_count = 0;
@@ -119,6 +120,7 @@ class PutHedgingTest : public testing::TestWithParam<std::tuple<uint64_t, bool>>
     const session::CommitPutRequest commit = co_await producer.WriteObject(begin);
     const Result<session::PutReply> put = co_await producer.Call(commit, timeout_);
     burst.max_put_time = std::max(burst.max_put_time, loop_.GetTime() - start_time);
+    if (flow_index + 1 == flows_.size()) burst.last_put_time = loop_.GetTime() - start_time;
     if (!put.ok() || !put->info) {
       ++burst.failure_count;
       co_return;
@@ -270,6 +272,21 @@ TEST_P(PutHedgingTest, QueueThatOutlastsTheTimeoutIsHedged) {
   timeout_ = 12 * kTransferTime;
   const Burst burst = RunBurst();
   EXPECT_LT(burst.max_delivery_time, 16 * kTransferTime / 0.9);
+}
+
+// The other puts keep the consumer's link full for 6 s, so it takes no detour.
+TEST_P(PutHedgingTest, FetchThatStallsBesideOtherTrafficIsHedged) {
+  for (size_t index = 0; index < 24; ++index) AddFlow(1 + index % 12, 0);
+  AddFlow(13, 0);
+  const Duration steady_time = RunBurst().max_put_time;
+  for (const int percent : {0, 50, 75}) {
+    ScheduleAction(steady_time * percent / 100, [&] {
+      space_.bulk_plane().failed_paths = {{GetNode(13), GetNode(0)}};
+    });
+    const Burst burst = RunBurst();
+    EXPECT_LT(burst.last_put_time, steady_time * percent / 100 + 3500ms) << percent;
+    space_.bulk_plane().failed_paths.clear();
+  }
 }
 
 TEST_P(PutHedgingTest, PausedConsumerKeepsItsChunks) {

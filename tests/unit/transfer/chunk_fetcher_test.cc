@@ -564,6 +564,37 @@ class RandomChunkFetcherTest : public ChunkFetcherTest {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomChunkFetcherTest, testing::Range(0, 20));
 
+// Paths fail and heal in quick succession, which leaves the detours in any state. Then one direct
+// path works, and every other path stays silent or as good as silent.
+TEST_P(RandomChunkFetcherTest, FetchProgressesOnceOnePathWorks) {
+  constexpr double kMaxSeconds = 8;
+  const FetchOptions options{.holders = {NodeId{1}, NodeId{2}}};
+  for (int round = 0; round < 30; ++round) {
+    const ObjectDescriptor object = StoreObject({1, 2}, (4 + DrawIndex(20)) * kMinChunkBytes);
+    for (uint32_t peer = 1; peer < kFetcherCount; ++peer)
+      network_.SetPathRate(NodeId{peer}, NodeId{kReader},
+                           kFullRate >> (peer < 3 ? 2 : DrawIndex(12)));
+    const bool are_relays_silent = DrawIndex(2) == 0;
+    Future<Outcome> outcome = StartFetch(kReader, object, options);
+    for (uint32_t count = 1 + DrawIndex(6); count > 0; --count) {
+      plane_.failed_paths.clear();
+      for (uint32_t peer = 1; peer < kFetcherCount; ++peer) {
+        if (DrawIndex(3) > 0 || (peer > 2 && are_relays_silent))
+          plane_.failed_paths.emplace(NodeId{peer}, NodeId{kReader});
+      }
+      loop_.RunFor(DrawIndex(500) * 1ms);
+    }
+    plane_.failed_paths.erase({NodeId{1}, NodeId{kReader}});
+    const TimePoint heal_time = loop_.GetTime();
+    ASSERT_TRUE(loop_.RunUntil([&] { return outcome.IsReady(); }, 600s)) << round;
+    // A fetch may fail with its paths, and its caller then repeats it.
+    if (!outcome.GetValue().status.ok()) WaitForSuccess(StartFetch(kReader, object, options));
+    EXPECT_LT(ToSeconds(loop_.GetTime() - heal_time), kMaxSeconds) << round;
+    for (const FetcherNode& node : nodes_) node.store->RemoveCopy(object.id);
+    loop_.RunFor(60s);
+  }
+}
+
 TEST_P(RandomChunkFetcherTest, EveryFetchEndsAndTheSuccessfulOnesAreIntact) {
   plane_.corruption_probability = 0.005;
   plane_.loss_probability = 0.01;
