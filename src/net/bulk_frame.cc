@@ -33,7 +33,8 @@ std::optional<uint64_t> GetPayloadLimit(BulkFrameType type) {
 
 uint64_t ComputeHeaderChecksum(const BulkHeader& header) {
   static_assert(std::has_unique_object_representations_v<BulkHeader>);
-  return ComputeChecksum(ViewBytes(header).first(offsetof(BulkHeader, header_checksum)));
+  return ComputeChecksum(
+      std::as_bytes(std::span(&header, 1)).first(offsetof(BulkHeader, header_checksum)));
 }
 
 }  // namespace

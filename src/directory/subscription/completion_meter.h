@@ -25,11 +25,6 @@ class CompletionMeter {
     seconds_ = seconds_ * decay + ToSeconds(busy_time);
     sample_time_ = now;
   }
-  // Attributes the pending busy time to `amount`.
-  void RecordCompletion(double amount, TimePoint now) {
-    RecordSample(amount, GetPendingTime(now), now);
-    DiscardPendingTime(now);
-  }
 
   void ForgetSamples() { amount_ = seconds_ = 0; }
   void DiscardPendingTime(TimePoint now) {

@@ -27,6 +27,17 @@ QuotaCharge::~QuotaCharge() {
   services_.quota_releases.Spawn(ReleaseCharge(services_, {request_.shard, request_.charge_id}));
 }
 
+// A client may fill its allocation for any time.
+Task<> QuotaCharge::RenewPeriodically() {
+  while (true) {
+    const Duration interval = services_.view.settings().failure_timeout / 2;
+    co_await Sleep(services_.loop, interval);
+    if (is_commit_pending_) continue;
+    std::ignore = co_await services_.leaders.Call(request_.shard, request_,
+                                                  services_.loop.MakeDeadline(interval));
+  }
+}
+
 Task<Status> QuotaCharge::Acquire(TimePoint deadline) {
   EventLoop& loop = services_.loop;
   if (!loop.HasPassed(renewal_time_)) co_return Status();
@@ -36,6 +47,7 @@ Task<Status> QuotaCharge::Acquire(TimePoint deadline) {
     token_ = *reply;
     // A put that is shorter than an election needs only one request.
     renewal_time_ = loop.MakeDeadline(services_.view.settings().GetSuspicionTimeout() / 4);
+    if (renewal_.GetTaskCount() == 0) renewal_.Spawn(RenewPeriodically());
     co_return Status();
   }
   if (reply.code() == ErrorCode::kInvalidArgument || reply.code() == ErrorCode::kBackpressure)

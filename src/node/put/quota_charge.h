@@ -15,8 +15,9 @@ class QuotaCharge {
   QuotaCharge& operator=(const QuotaCharge&) = delete;
   ~QuotaCharge();
 
-  // Fails as ChargeQuotaRequest does. Call it again before the commit, because the quota table
-  // drops a charge at its expiry and when its leader changes.
+  // Fails as ChargeQuotaRequest does. A granted charge is renewed from then on. Call it again
+  // before the commit, because the quota table drops a charge at its expiry and when its leader
+  // changes.
   Task<Status> Acquire(TimePoint deadline);
   // The stream's quota when this instance was created.
   std::optional<uint64_t> max_bytes() const { return max_bytes_; }
@@ -31,12 +32,15 @@ class QuotaCharge {
   void SetCommitPending(bool is_pending) { is_commit_pending_ = is_pending; }
 
  private:
+  Task<> RenewPeriodically();
+
   PutServices& services_;
   ChargeQuotaRequest request_;
   std::optional<uint64_t> max_bytes_;
   uint64_t token_ = 0;
   TimePoint renewal_time_;
   bool is_commit_pending_ = false;
+  TaskGroup renewal_;
 };
 
 }  // namespace rostrum

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxTrackedDeliveryCount = 65536;
 // Bounds the size of a notice, and the time of one call.
 constexpr size_t kMaxListedDeliveryCount = 1024;
+constexpr int kMaxServiceTimeGrowth = 2;
 
 }  // namespace
 
@@ -59,9 +60,17 @@ void DeliveryTable::RecordAcknowledgements(const std::vector<AckNotice>& notices
   }
   if (event_count == 0) return;
   acknowledgement_time_ = loop_.GetTime();
-  service_times_[service_sample_count_++ % service_times_.size()] =
-      meter_.GetPendingTime(acknowledgement_time_) / static_cast<int64_t>(event_count);
-  meter_.RecordCompletion(static_cast<double>(event_count), acknowledgement_time_);
+  const auto count = static_cast<int64_t>(event_count);
+  const Duration service_time = meter_.GetPendingTime(acknowledgement_time_) / count;
+  // A member that has stalled once would look slow, get no work, and so keep that figure. A second
+  // long time counts fully.
+  const Duration max_time = service_sample_count_ == 0
+                                ? service_time
+                                : kMaxServiceTimeGrowth * std::ranges::max(service_times_);
+  service_times_[service_sample_count_++ % service_times_.size()] = service_time;
+  meter_.RecordSample(static_cast<double>(count), std::min(service_time, max_time) * count,
+                      acknowledgement_time_);
+  meter_.DiscardPendingTime(acknowledgement_time_);
 }
 
 size_t DeliveryTable::CompleteDeliveries(const std::string& name, VersionRange range) {

@@ -1,4 +1,4 @@
-"""Without `single_replica`, a version with lineage depends neither on its recipe nor on a worker."""
+"""Without `single_replica`, a version depends neither on its recipe nor on a worker."""
 
 import pytest
 

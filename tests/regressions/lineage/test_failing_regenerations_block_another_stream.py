@@ -1,4 +1,4 @@
-"""A stream takes replicas although the regenerations of another one with its recipe keep failing."""
+"""A stream takes replicas although the regenerations of another with its recipe keep failing."""
 
 import sys
 import threading

@@ -1,4 +1,4 @@
-"""A put is hedged when its path drops its last chunks, while other puts fill the consumer's link."""
+"""A put is hedged when its path drops its last chunks, while others fill the consumer's link."""
 
 import pytest
 

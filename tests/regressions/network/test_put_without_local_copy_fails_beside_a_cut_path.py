@@ -1,4 +1,4 @@
-"""A producer whose node stores no copy continues while its path to the consumer's node is faulty."""
+"""A producer whose node stores no copy continues while its path to the consumer is faulty."""
 
 import time
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <ranges>
 
 #include "subscription_fixture.h"
 
@@ -338,6 +339,19 @@ TEST_F(GroupBalancingTest, AbandonedPutsDoNotCountAsWork) {
   StartPolling(new_member);
   RunBursts(20, kNameCount, kSize);
   EXPECT_LE(Measure(10).worst_seconds, 1);
+}
+
+// The members are half busy, and four of five hold one version for 10 s while the producers wait.
+TEST_F(GroupBalancingTest, MembersThatHaveStalledOnceTakeTheirShareAgain) {
+  constexpr size_t kNameCount = 10;
+  StartGroup(5, 250ms);
+  RunBursts(5, kNameCount, 64 * kMiB);
+  for (TestConsumer& consumer : consumers_ | std::views::drop(1)) consumer.processing_time = 10s;
+  RunBursts(1, kNameCount, 64 * kMiB);
+  for (TestConsumer& consumer : consumers_) consumer.processing_time = 250ms;
+  loop_.RunFor(11s);
+  RunBursts(20, kNameCount, 64 * kMiB);
+  EXPECT_LE(Measure(6).worst_seconds, 1.5);
 }
 
 TEST_F(GroupBalancingTest, SlowMemberIsNamedAndUsedAgainAfterItRecovers) {

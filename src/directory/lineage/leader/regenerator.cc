@@ -118,7 +118,8 @@ Task<Duration> Regenerator::AttemptRegeneration(Backlog& backlog, ObjectId objec
 
     // A worker that waited for an input could be the only one able to regenerate that input.
     const Status input_status = co_await CheckInputs(request.job);
-    if (input_status.code() == ErrorCode::kLost) {
+    // An input is no longer pinned if a recovery has brought back an output that had retired.
+    if (input_status.code() == ErrorCode::kLost || input_status.code() == ErrorCode::kRetired) {
       co_await RecordFailure(object, input_status.message());
       co_return context_.GetFailureTimeout();
     }
