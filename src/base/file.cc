@@ -16,8 +16,12 @@ Result<FileDescriptor> OpenFile(const std::filesystem::path& path, int flags) {
   LoopStep::CheckMayBlock("OpenFile");
   FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (file.IsOpen()) return file;
+  return MakeOpenError(path);
+}
+
+Status MakeOpenError(const std::filesystem::path& path) {
   const ErrorCode code = errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIoError;
-  return Status(code, MakeSystemError("open " + path.string()).message());
+  return {code, MakeSystemError("open " + path.string()).message()};
 }
 
 Status ReadAt(const FileDescriptor& file, uint64_t offset, MutableByteView buffer) {
@@ -61,15 +65,20 @@ Result<Bytes> ReadToEnd(const FileDescriptor& file, const std::string& path, uin
 Result<Bytes> ReadFile(const std::filesystem::path& path, uint64_t max_size) {
   const Result<FileDescriptor> file = OpenFile(path, O_RDONLY);
   ROSTRUM_RETURN_IF_ERROR(file);
+  return ReadWholeFile(*file, path, max_size);
+}
+
+Result<Bytes> ReadWholeFile(const FileDescriptor& file, const std::filesystem::path& path,
+                            uint64_t max_size) {
   struct stat attributes {};
-  if (fstat(file->get(), &attributes) != 0) return MakeSystemError("fstat " + path.string());
-  if (!S_ISREG(attributes.st_mode)) return ReadToEnd(*file, path.string(), max_size);
+  if (fstat(file.get(), &attributes) != 0) return MakeSystemError("fstat " + path.string());
+  if (!S_ISREG(attributes.st_mode)) return ReadToEnd(file, path.string(), max_size);
   if (static_cast<uint64_t>(attributes.st_size) > max_size) {
     return MakeError(ErrorCode::kCorruption, "{} has {} bytes; the limit is {}", path.string(),
                      attributes.st_size, max_size);
   }
   Bytes contents(attributes.st_size);
-  ROSTRUM_RETURN_IF_ERROR(ReadAt(*file, 0, contents));
+  ROSTRUM_RETURN_IF_ERROR(ReadAt(file, 0, contents));
   return contents;
 }
 
@@ -95,9 +104,12 @@ Status CreatePrivateDirectory(const std::filesystem::path& path) {
   std::filesystem::path prefix;
   for (const std::filesystem::path& component : path) {
     prefix /= component;
-    if (mkdir(prefix.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
-      return MakeSystemError("mkdir " + prefix.string());
-    }
+    if (mkdir(prefix.c_str(), S_IRWXU) == 0 || errno == EEXIST) continue;
+    // For an existing directory, autofs, Lustre and NFS may report EACCES, EPERM or EROFS instead.
+    const int mkdir_error = errno;
+    if (OpenFile(prefix, O_PATH | O_DIRECTORY).ok()) continue;
+    errno = mkdir_error;
+    return MakeSystemError("mkdir " + prefix.string());
   }
   return {};
 }
