@@ -1,15 +1,18 @@
 #include "archive/archive_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <array>
-#include <cstdlib>
+#include <cstdio>
 
 #include "base/checksum.h"
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/file_access.h"
 #include "client/memory/object_encoding.h"
+#include "client/put/put_sequencer.h"
 #include "protocol/codec.h"
 
 namespace rostrum {
@@ -43,19 +46,31 @@ Result<std::unique_ptr<ArchiveWriter>> ArchiveWriter::Create(const std::filesyst
                      "{:?} is the descriptor of a file that is not empty; pass the archive's path",
                      path.string());
   }
-  std::unique_ptr<ArchiveWriter> writer(new ArchiveWriter());
   const Result<std::filesystem::path> target = FollowSymbolicLinks(path);
   ROSTRUM_RETURN_IF_ERROR(target);
-  writer->path_ = *target;
-  writer->temporary_path_ = target->string() + ".tmp-XXXXXX";
+  const std::filesystem::path parent = target->has_parent_path() ? target->parent_path() : ".";
+  const FileDescriptor directory(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.IsOpen()) return MakeSystemError("create " + path.string());
+  return CreateAt(directory, *target);
+}
+
+Result<std::unique_ptr<ArchiveWriter>> ArchiveWriter::CreateAt(const FileDescriptor& directory,
+                                                               const std::filesystem::path& path) {
+  std::unique_ptr<ArchiveWriter> writer(new ArchiveWriter());
+  writer->path_ = path;
+  writer->temporary_name_ =
+      fmt::format("{}.tmp-{:06x}", path.filename().string(), client::GenerateRandomId() >> 40);
   writer->end_offset_ = sizeof(Header);
-  writer->file_ = FileDescriptor(mkostemp(writer->temporary_path_.data(), O_CLOEXEC));
+  writer->directory_ = FileDescriptor(fcntl(directory.get(), F_DUPFD_CLOEXEC, 0));
+  if (!writer->directory_.IsOpen()) return MakeSystemError("create " + path.string());
+  writer->file_ = FileDescriptor(openat(directory.get(), writer->temporary_name_.c_str(),
+                                        O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!writer->file_.IsOpen()) return MakeSystemError("create " + path.string());
   return writer;
 }
 
 ArchiveWriter::~ArchiveWriter() {
-  if (file_.IsOpen()) unlink(temporary_path_.c_str());
+  if (file_.IsOpen()) unlinkat(directory_.get(), temporary_name_.c_str(), 0);
 }
 
 Result<uint64_t> ArchiveWriter::AppendObject(const Object& object, BackgroundWriter* background) {
@@ -86,15 +101,20 @@ Status ArchiveWriter::Finish(const ArchiveManifest& manifest) {
                       ComputeChecksum(encoded)};
   ROSTRUM_RETURN_IF_ERROR(WriteAt(file_, header.manifest_offset, encoded));
   ROSTRUM_RETURN_IF_ERROR(WriteAt(file_, 0, std::as_bytes(std::span(&header, 1))));
-  if (fsync(file_.get()) != 0 || rename(temporary_path_.c_str(), path_.c_str()) != 0) {
+  if (fsync(file_.get()) != 0 || renameat(directory_.get(), temporary_name_.c_str(),
+                                          directory_.get(), path_.filename().c_str()) != 0) {
     return MakeSystemError("write " + path_.string());
   }
   file_ = {};
-  return SyncDirectory(std::filesystem::absolute(path_).parent_path());
+  return fsync(directory_.get()) == 0 ? Status() : MakeSystemError("write " + path_.string());
 }
 
 Result<ArchiveReader> ArchiveReader::Open(const std::filesystem::path& path) {
-  Result<FileDescriptor> file = OpenFile(path, O_RDONLY);
+  return Open(OpenFile(path, O_RDONLY), path);
+}
+
+Result<ArchiveReader> ArchiveReader::Open(Result<FileDescriptor> file,
+                                          const std::filesystem::path& path) {
   if (!file.ok()) return Status(ErrorCode::kIoError, file.status().message());
   ArchiveReader reader;
   reader.file_ = *std::move(file);

@@ -52,6 +52,9 @@ class ArchiveWriter {
  public:
   // Writes to the target of `path` if that is a symbolic link.
   static Result<std::unique_ptr<ArchiveWriter>> Create(const std::filesystem::path& path);
+  // Writes `path.filename()` in `directory`. The rest of `path` only appears in errors.
+  static Result<std::unique_ptr<ArchiveWriter>> CreateAt(const FileDescriptor& directory,
+                                                         const std::filesystem::path& path);
   ~ArchiveWriter();
 
   // Returns the offset of the object's stored bytes. Thread-safe.
@@ -63,7 +66,8 @@ class ArchiveWriter {
   ArchiveWriter() = default;
 
   std::filesystem::path path_;
-  std::string temporary_path_;
+  FileDescriptor directory_;
+  std::string temporary_name_;
   FileDescriptor file_;
   std::atomic<uint64_t> end_offset_ = 0;
 };
@@ -71,6 +75,8 @@ class ArchiveWriter {
 class ArchiveReader {
  public:
   static Result<ArchiveReader> Open(const std::filesystem::path& path);
+  // `file` is the result of opening `path`.
+  static Result<ArchiveReader> Open(Result<FileDescriptor> file, const std::filesystem::path& path);
 
   const ArchiveManifest& manifest() const { return manifest_; }
   // Reads and verifies a version. The payload points into `buffer`. Thread-safe.

@@ -8,7 +8,6 @@
 #include "archive/checkpoint_directory.h"
 #include "archive/name_restore.h"
 #include "base/errors.h"
-#include "base/file.h"
 #include "base/parallel.h"
 #include "client/client_impl.h"
 #include "client/name_states.h"
@@ -18,8 +17,8 @@ namespace rostrum {
 namespace {
 
 Result<ArchiveTaskResult> RunTask(Client& client, const SaveTask& task,
+                                  const CheckpointDirectory& directory,
                                   const ArchiveOptions& options) {
-  const CheckpointDirectory directory(options.path);
   BackgroundWriter background([&] {
     const Result<bool> is_busy = client::NameStateAccess::GetImpl(client).Call(
         session::IsLinkBusyRequest(), CallOptions{std::chrono::seconds(1)});
@@ -49,8 +48,8 @@ Result<ArchiveTaskResult> RunTask(Client& client, const SaveTask& task,
 }
 
 Result<ArchiveTaskResult> RunTask(Client& /*client*/, const VerifyTask& task,
+                                  const CheckpointDirectory& directory,
                                   const ArchiveOptions& options) {
-  const CheckpointDirectory directory(options.path);
   std::set<PackId> packs;
   for (const ArchivedVersion& version : task.versions) packs.insert(version.pack);
   for (const PackId pack : packs) directory.EvictPackFromPageCache(pack);
@@ -72,8 +71,8 @@ Result<ArchiveTaskResult> RunTask(Client& /*client*/, const VerifyTask& task,
 }
 
 Result<ArchiveTaskResult> RunTask(Client& client, const RestoreTask& task,
+                                  const CheckpointDirectory& directory,
                                   const ArchiveOptions& options) {
-  const CheckpointDirectory directory(options.path);
   PackReader packs(directory);
   std::vector<NamePart> parts;
   parts.reserve(task.parts.size());
@@ -95,8 +94,10 @@ Result<ArchiveTaskResult> RunTask(Client& client, const RestoreTask& task,
 }  // namespace
 
 Result<ArchiveTaskResult> RunArchiveTask(Client& client, const ArchiveTask& task,
+                                         const CheckpointDirectory& directory,
                                          const ArchiveOptions& options) {
-  return std::visit([&](const auto& kind) { return RunTask(client, kind, options); }, task);
+  return std::visit([&](const auto& kind) { return RunTask(client, kind, directory, options); },
+                    task);
 }
 
 Result<ArchiveTaskResult> RunArchiveWorker(const ConnectOptions& connect,
@@ -105,12 +106,14 @@ Result<ArchiveTaskResult> RunArchiveWorker(const ConnectOptions& connect,
                                .thread_count = input.thread_count,
                                .yields_link = yields_link,
                                .call = {input.request_timeout}};
+  const Result<CheckpointDirectory> directory = CheckpointDirectory::Open(options.path);
+  if (!directory.ok()) return Status(ErrorCode::kNotFound, directory.status().message());
   // Unlike stat(2), open(2) makes an NFS client ask the server.
-  const Result<FileDescriptor> marker = OpenFile(options.path / input.marker_name, O_RDONLY);
+  const Result<FileDescriptor> marker = directory->OpenEntry(input.marker_name, O_RDONLY);
   if (!marker.ok()) return Status(ErrorCode::kNotFound, marker.status().message());
   Result<Client> client = Client::Connect(connect, options.call);
   ROSTRUM_RETURN_IF_ERROR(client);
-  return RunArchiveTask(*client, input.task, options);
+  return RunArchiveTask(*client, input.task, *directory, options);
 }
 
 }  // namespace rostrum

@@ -12,6 +12,8 @@
 
 namespace rostrum {
 
+class CheckpointDirectory;
+
 // Writes the versions to new packs, and makes those durable.
 struct SaveTask {
   std::vector<CutVersion> versions;
@@ -60,8 +62,8 @@ struct ArchiveWorkerInput {
   ArchiveTask task;
 };
 
-// `options.path` is the checkpoint's directory.
 Result<ArchiveTaskResult> RunArchiveTask(Client& client, const ArchiveTask& task,
+                                         const CheckpointDirectory& directory,
                                          const ArchiveOptions& options);
 
 // Fails with kNotFound, before it does anything, if it cannot open the marker.

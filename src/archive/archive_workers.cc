@@ -39,13 +39,17 @@ struct ArchiveWorkers::RunningJob {
 };
 
 Result<ArchiveWorkers> ArchiveWorkers::Create(Client& client, const ArchiveOptions& options,
-                                              std::string marker_name) {
+                                              const CheckpointDirectory& directory) {
   const Result<SpaceStatus> status =
       client::NameStateAccess::GetImpl(client).Call(session::StatusRequest(), options.call);
   ROSTRUM_RETURN_IF_ERROR(status);
-  ArchiveWorkers workers(client, options);
-  workers.directory_ = std::filesystem::absolute(options.path);
-  workers.marker_name_ = std::move(marker_name);
+  ArchiveWorkers workers(client, options, directory);
+  std::error_code error;
+  workers.absolute_path_ = std::filesystem::absolute(options.path, error);
+  if (error) {
+    return MakeError(ErrorCode::kIoError, "resolve {:?}: {}", options.path.string(),
+                     error.message());
+  }
   for (const NodeStatus& node : status->nodes) {
     if (!node.is_ready || node.condition.IsDegraded()) continue;
     workers.worker_indexes_.emplace(node.entry.contact.GetId(), workers.nodes_.size());
@@ -110,7 +114,7 @@ void ArchiveWorkers::RunBatches(RunningJob& running, uint32_t worker) {
     Failure failure = Failure::kError;
     const Result<ArchiveTaskResult> result =
         is_command
-            ? RunArchiveTask(client_, running.job.make_task(*batch), options)
+            ? RunArchiveTask(client_, running.job.make_task(*batch), directory_, options)
             : RunOnNode(nodes_[worker].id, running.job.make_task(*batch), options.call, failure);
     lock.lock();
     if (running.error.ok()) running.error = CheckNotInterrupted(options_);
@@ -145,8 +149,9 @@ Result<ArchiveTaskResult> ArchiveWorkers::RunOnNode(NodeId node, ArchiveTask tas
     std::ignore =
         impl.Call(session::EndArchiveTaskRequest{node, {task_id}}, CallOptions{kEndTaskTimeout});
   });
-  std::optional<Bytes> input = Encode(ArchiveWorkerInput{
-      directory_, marker_name_, options_.thread_count, call.timeout, std::move(task)});
+  std::optional<Bytes> input =
+      Encode(ArchiveWorkerInput{absolute_path_, directory_.GetMarkerName(), options_.thread_count,
+                                call.timeout, std::move(task)});
   Result<std::optional<Bytes>> output = std::optional<Bytes>();
   while (output.ok() && !output->has_value()) {
     output =
@@ -159,9 +164,8 @@ Result<ArchiveTaskResult> ArchiveWorkers::RunOnNode(NodeId node, ArchiveTask tas
   Result<ArchiveTaskResult> result = DecodeResult<ArchiveTaskResult>(output->value());
   if (result.code() == ErrorCode::kNotFound) failure = WorkScheduler::Failure::kWorkerUnusable;
   ROSTRUM_RETURN_IF_ERROR(result);
-  const CheckpointDirectory directory(options_.path);
   for (const auto& [pack, size] : result->pack_sizes)
-    ROSTRUM_RETURN_IF_ERROR(directory.CheckPack(pack, size));
+    ROSTRUM_RETURN_IF_ERROR(directory_.CheckPack(pack, size));
   return result;
 }
 

@@ -27,9 +27,9 @@ class ArchiveWorkers {
         record_result;
   };
 
-  // `options.path` is the directory. For `marker_name`, see ArchiveWorkerInput.
+  // `options.path` is the path of `directory`, which must outlive the workers.
   static Result<ArchiveWorkers> Create(Client& client, const ArchiveOptions& options,
-                                       std::string marker_name);
+                                       const CheckpointDirectory& directory);
 
   // `holders` may include nodes that are no workers.
   WorkItem MakeItem(uint64_t cost, std::span<const NodeId> holders) const;
@@ -44,8 +44,9 @@ class ArchiveWorkers {
     std::string name;
   };
 
-  ArchiveWorkers(Client& client, const ArchiveOptions& options)
-      : client_(client), options_(options) {}
+  ArchiveWorkers(Client& client, const ArchiveOptions& options,
+                 const CheckpointDirectory& directory)
+      : client_(client), options_(options), directory_(directory) {}
 
   void RunBatches(RunningJob& running, uint32_t worker);
   // Sets `failure` if it fails.
@@ -54,8 +55,8 @@ class ArchiveWorkers {
 
   Client& client_;
   const ArchiveOptions& options_;
-  std::string directory_;
-  std::string marker_name_;
+  const CheckpointDirectory& directory_;
+  std::string absolute_path_;
   std::vector<WorkerNode> nodes_;
   std::map<NodeId, uint32_t> worker_indexes_;
   std::vector<bool> is_excluded_;  // A worker that has failed in one job gets no further one.

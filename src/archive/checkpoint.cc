@@ -236,14 +236,15 @@ Result<CheckpointSummary> WriteCheckpoint(Client& client, const std::string& spa
                                           const std::optional<SpaceAncestry>& ancestry,
                                           const std::set<std::string>& streams,
                                           const ArchiveOptions& options) {
-  CheckpointDirectory directory(options.path);
+  Result<CheckpointDirectory> prepared_directory = CheckpointDirectory::Prepare(options.path);
+  ROSTRUM_RETURN_IF_ERROR(prepared_directory);
+  CheckpointDirectory& directory = *prepared_directory;
   const Result<CheckpointManifest> previous = directory.BeginWrite(options);
   ROSTRUM_RETURN_IF_ERROR(previous);
 
   CheckpointSummary summary;
   const ReplacementGuard guard{options.path, *previous, space_id, ancestry, streams};
-  Result<ArchiveWorkers> workers =
-      ArchiveWorkers::Create(client, options, directory.GetMarkerName());
+  Result<ArchiveWorkers> workers = ArchiveWorkers::Create(client, options, directory);
   if (!workers.ok()) {
     directory.AbortWrite();
     return workers.status();
@@ -263,14 +264,16 @@ Result<CheckpointSummary> WriteCheckpoint(Client& client, const std::string& spa
   return summary;
 }
 
-Result<CheckpointManifest> OpenCheckpoint(const std::filesystem::path& path) {
-  const CheckpointDirectory directory(path);
-  Result<CheckpointManifest> manifest = directory.ReadManifest();
+Result<OpenedCheckpoint> OpenCheckpoint(const std::filesystem::path& path) {
+  Result<CheckpointDirectory> directory = CheckpointDirectory::Open(path);
+  ROSTRUM_RETURN_IF_ERROR(directory);
+  FileDescriptor lock = directory->LockForRestore();
+  Result<CheckpointManifest> manifest = directory->ReadManifest();
   ROSTRUM_RETURN_IF_ERROR(manifest);
   for (const auto& [pack, size] : manifest->pack_sizes) {
-    ROSTRUM_RETURN_IF_ERROR(directory.CheckPack(pack, size));
+    ROSTRUM_RETURN_IF_ERROR(directory->CheckPack(pack, size));
   }
-  return manifest;
+  return OpenedCheckpoint{*std::move(manifest), *std::move(directory), std::move(lock)};
 }
 
 uint32_t GetMaxToleratedFailures(const CheckpointManifest& manifest, uint32_t space_limit,
@@ -287,10 +290,10 @@ uint32_t GetMaxToleratedFailures(const CheckpointManifest& manifest, uint32_t sp
   return max_value;
 }
 
-Result<CheckpointSummary> RestoreCheckpoint(Client& client, const CheckpointManifest& manifest,
+Result<CheckpointSummary> RestoreCheckpoint(Client& client, const OpenedCheckpoint& checkpoint,
                                             const ArchiveOptions& options) {
-  Result<ArchiveWorkers> workers =
-      ArchiveWorkers::Create(client, options, CheckpointDirectory(options.path).GetMarkerName());
+  const CheckpointManifest& manifest = checkpoint;
+  Result<ArchiveWorkers> workers = ArchiveWorkers::Create(client, options, checkpoint.directory);
   ROSTRUM_RETURN_IF_ERROR(workers);
   const Result<ArchiveProgress> progress = RestoreStreams(
       client, manifest.streams, std::bind_front(RestoreOnWorkers, std::ref(*workers)), options);

@@ -22,15 +22,21 @@ Result<CheckpointSummary> WriteCheckpoint(Client& client, const std::string& spa
                                           const std::set<std::string>& streams,
                                           const ArchiveOptions& options);
 
+// A manifest whose packs no later checkpoint deletes while this object exists.
+struct OpenedCheckpoint : CheckpointManifest {
+  CheckpointDirectory directory;
+  FileDescriptor restore_lock;
+};
+
 // Reads the manifest, and checks that every file that it names has the right size.
-Result<CheckpointManifest> OpenCheckpoint(const std::filesystem::path& path);
+Result<OpenedCheckpoint> OpenCheckpoint(const std::filesystem::path& path);
 
 // Returns the highest tolerated_failures of the streams, or their space's if that is higher. The
 // latter counts only up to `space_limit`, also for an undeclared stream above `undeclared_limit`.
 uint32_t GetMaxToleratedFailures(const CheckpointManifest& manifest, uint32_t space_limit,
                                  uint32_t undeclared_limit);
 
-Result<CheckpointSummary> RestoreCheckpoint(Client& client, const CheckpointManifest& manifest,
+Result<CheckpointSummary> RestoreCheckpoint(Client& client, const OpenedCheckpoint& checkpoint,
                                             const ArchiveOptions& options);
 
 }  // namespace rostrum

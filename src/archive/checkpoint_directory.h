@@ -21,7 +21,10 @@ struct RestoredCheckpoint {
   RecoveryGeneration generation{};
   uint64_t log_position = 0;
   std::set<std::string> omitted_streams;  // Also those that a later restore omitted.
-  uint64_t manifest_checksum = 0;  // Only for a checkpoint of release 0.2, which has no position.
+  // A checkpoint of release 0.2 has no position. Releases 0.3 and 0.4 identified it by the checksum
+  // of their own encoding of its manifest, which no later release can reproduce.
+  uint64_t manifest_checksum = 0;
+  uint64_t file_checksum = 0;
 };
 
 // By the id of the space that wrote the checkpoint.
@@ -36,11 +39,21 @@ struct CheckpointManifest {
   uint64_t log_position = 0;              // See CutContents.
   SpaceAncestry ancestry;
   std::map<std::string, RunId> last_deleted_runs;  // See RunTable.
+  uint64_t file_checksum = 0;  // Stored as 0. ReadManifest takes it from the file's header.
 };
 
+// It works through the directory's descriptor, because other users may be able to rename the
+// directory, and refuses their files and links.
 class CheckpointDirectory {
  public:
-  explicit CheckpointDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+  // Opens an existing directory of this user or of root.
+  static Result<CheckpointDirectory> Open(const std::filesystem::path& path);
+  // Creates or opens a directory of this user, and makes it private.
+  static Result<CheckpointDirectory> Prepare(const std::filesystem::path& path);
+
+  const FileDescriptor& descriptor() const { return directory_; }
+  Result<FileDescriptor> OpenEntry(const std::string& name, int flags) const;
+  Result<FileDescriptor> OpenPack(PackId pack) const;
 
   std::filesystem::path GetPackPath(PackId pack) const;
   Result<uint64_t> GetPackSize(PackId pack) const;
@@ -52,7 +65,10 @@ class CheckpointDirectory {
   // Returns kNotFound if the directory has no checkpoint.
   Result<CheckpointManifest> ReadManifest() const;
 
-  // Creates the directory and locks it until this object is destroyed. Returns the previous
+  // While the result is open, no writer deletes a pack, if the filesystem has locks.
+  FileDescriptor LockForRestore() const;
+
+  // Locks the directory until this object is destroyed. Returns the previous
   // manifest, or an empty one. Where locks do not work, an earlier writer fails instead.
   // A checkpoint with a damaged manifest moves to a subdirectory, which `options.on_warning` names.
   Result<CheckpointManifest> BeginWrite(const ArchiveOptions& options);
@@ -67,16 +83,22 @@ class CheckpointDirectory {
   void AbortWrite() const;
 
  private:
+  CheckpointDirectory(std::filesystem::path path, FileDescriptor directory)
+      : path_(std::move(path)), directory_(std::move(directory)) {}
+
   Status AcquireLock();
-  Status MoveCheckpoint(const std::filesystem::path& destination) const;
-  Result<std::set<std::filesystem::path>> ListFiles(std::string_view prefix) const;
+  Result<CheckpointDirectory> CreateSubdirectory(std::string_view prefix) const;
+  Status MoveCheckpoint(const CheckpointDirectory& destination) const;
+  Status Sync() const;
+  Result<std::set<std::string>> ListFiles(std::string_view prefix) const;
   // Fences all other writers, removes the packs that the manifest does not name, and returns it.
   Result<CheckpointManifest> RemoveUnusedFiles() const;
 
-  std::filesystem::path path_;
+  std::filesystem::path path_;  // Only for messages.
+  FileDescriptor directory_;
   FileDescriptor lock_;
   // Exists from BeginWrite until the commit renames it, so its deletion fences this writer.
-  std::filesystem::path pending_manifest_path_;
+  std::string pending_manifest_name_;
 };
 
 // Appends objects to new packs. Thread-safe.

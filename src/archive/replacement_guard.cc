@@ -2,10 +2,8 @@
 
 #include <optional>
 
-#include "base/checksum.h"
 #include "base/errors.h"
 #include "directory/state/shard_state.h"
-#include "protocol/codec.h"
 
 namespace rostrum {
 namespace {
@@ -17,8 +15,17 @@ bool InheritsStream(const ReplacementGuard& guard, const std::string& stream) {
   return entry != guard.ancestry->end() && entry->second.generation == guard.previous.generation &&
          entry->second.log_position >= guard.previous.log_position &&
          (guard.previous.log_position != 0 || entry->second.log_position != 0 ||
-          entry->second.manifest_checksum == guard.previous_checksum) &&
+          entry->second.file_checksum == guard.previous.file_checksum) &&
          !entry->second.omitted_streams.contains(stream);
+}
+
+// True for a checkpoint of release 0.2, if the space may have been restored from it without a
+// record that identifies it.
+bool IsAncestryUnknown(const ReplacementGuard& guard) {
+  if (guard.previous.log_position != 0) return false;
+  if (!guard.ancestry) return true;
+  const auto entry = guard.ancestry->find(guard.previous.space_id);
+  return entry != guard.ancestry->end() && entry->second.manifest_checksum != 0;
 }
 
 // Returns a version of another space's checkpoint that this space neither has nor has retired.
@@ -101,7 +108,7 @@ Status CheckName(const ReplacementGuard& guard, const ShardState& state, const s
 }  // namespace
 
 Result<bool> ReplacementGuard::CheckShard(RaftGroupId shard, const ShardState& state) const {
-  const bool is_ancestry_unknown = !ancestry && previous.log_position == 0;
+  const bool is_ancestry_unknown = IsAncestryUnknown(*this);
   bool must_keep_files = false;
   for (const ArchiveManifest& stream : previous.streams) {
     for (const ArchivedName& name : stream.names) {
@@ -126,14 +133,11 @@ Status ReplacementGuard::CheckGeneration(RecoveryGeneration generation) const {
                    directory.string());
 }
 
-uint64_t ComputeLegacyChecksum(const CheckpointManifest& manifest) {
-  return manifest.log_position == 0 ? ComputeChecksum(Encode(manifest)) : 0;
-}
-
 SpaceAncestry ExtendAncestry(const CheckpointManifest& manifest) {
   SpaceAncestry ancestry = manifest.ancestry;
-  ancestry[manifest.space_id] = {
-      manifest.generation, manifest.log_position, {}, ComputeLegacyChecksum(manifest)};
+  ancestry[manifest.space_id] = {.generation = manifest.generation,
+                                 .log_position = manifest.log_position,
+                                 .file_checksum = manifest.file_checksum};
   for (auto& [space_id, checkpoint] : ancestry) {
     checkpoint.omitted_streams.insert(manifest.omitted_streams.begin(),
                                       manifest.omitted_streams.end());

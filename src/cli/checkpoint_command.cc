@@ -5,6 +5,8 @@
 
 #include <csignal>
 #include <cstdio>
+#include <exception>
+#include <filesystem>
 #include <memory>
 
 #include "archive/archive_task.h"
@@ -12,6 +14,7 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/trusted_files.h"
 #include "base/units.h"
 #include "cli/archive_console.h"
 #include "cli/options.h"
@@ -48,7 +51,7 @@ struct AncestryRecord {
 };
 
 Result<std::optional<SpaceAncestry>> ReadAncestry(const SpaceDirectory& space) {
-  const Result<Bytes> contents = ReadFile(space.path() / kAncestryFile, kGiB);
+  const Result<Bytes> contents = ReadTrustedFile(space.path() / kAncestryFile, kGiB);
   if (contents.code() == ErrorCode::kNotFound) return std::optional<SpaceAncestry>();
   ROSTRUM_RETURN_IF_ERROR(contents);
   // With an empty ancestry, a space replaces only the checkpoints whose versions it has.
@@ -74,19 +77,43 @@ Status WriteAndReport(Client& client, const SpaceDirectory& space,
   return {};
 }
 
-Status RunCheckpoints(const CheckpointArguments& arguments) {
+// The standard library throws if it cannot start a thread, or allocate memory.
+Status AttemptCheckpoint(Client& client, const SpaceDirectory& space,
+                         const CheckpointArguments& arguments) {
+  try {
+    return WriteAndReport(client, space, arguments);
+  } catch (const std::exception& error) {
+    return {ErrorCode::kIoError, error.what()};
+  }
+}
+
+// Returns a path that outlasts the working directory, and keeps the links of `path` itself.
+std::filesystem::path MakeAbsolutePath(const std::filesystem::path& path) {
+  if (path.is_absolute()) return path;
+  std::filesystem::path result = std::filesystem::current_path();
+  auto component = path.begin();
+  for (; component != path.end() && (*component == ".." || *component == "."); ++component) {
+    if (*component == "..") result = result.parent_path();
+  }
+  for (; component != path.end(); ++component) result /= *component;
+  return result;
+}
+
+Status RunCheckpoints(CheckpointArguments arguments) {
   if (arguments.options.path.empty())
     return {ErrorCode::kInvalidArgument, "DIRECTORY is an empty string"};
+  arguments.options.path = MakeAbsolutePath(arguments.options.path);
   Result<Client> client = Client::Connect(arguments.connection.connect, arguments.connection.call);
   ROSTRUM_RETURN_IF_ERROR(client);
   const Result<SpaceDirectory> space = OpenSpace(arguments.connection.connect.space);
   ROSTRUM_RETURN_IF_ERROR(space);
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     const TimePoint next_time = AddTimeout(Clock::now(), arguments.interval);
-    const Status status = WriteAndReport(*client, *space, arguments);
+    const Status status = AttemptCheckpoint(*client, *space, arguments);
     const bool has_invalid_arguments =
         is_first_attempt && (status.code() == ErrorCode::kInvalidArgument ||
-                             status.code() == ErrorCode::kAlreadyExists);
+                             status.code() == ErrorCode::kAlreadyExists ||
+                             status.code() == ErrorCode::kPermissionDenied);
     if (arguments.interval == Duration::zero() || IsInterrupted() || has_invalid_arguments) {
       return status;
     }
@@ -145,7 +172,7 @@ Status MarkRestoreStarted(const SpaceDirectory& space) {
 }
 
 Status CheckRestoreIsFinished(const SpaceDirectory& space) {
-  const Status status = ReadFile(space.path() / kUnfinishedRestoreFile, 0).status();
+  const Status status = ReadTrustedFile(space.path() / kUnfinishedRestoreFile, 0).status();
   if (status.code() == ErrorCode::kNotFound) return {};
   ROSTRUM_RETURN_IF_ERROR(status);
   return MakeError(ErrorCode::kUnavailable,
@@ -155,18 +182,18 @@ Status CheckRestoreIsFinished(const SpaceDirectory& space) {
 }
 
 Status RestoreSpace(const SpaceDirectory& space, const std::filesystem::path& checkpoint_path,
-                    const CheckpointManifest& manifest, Duration request_timeout) {
+                    const OpenedCheckpoint& checkpoint, Duration request_timeout) {
   Result<Client> client = Client::Connect({.space = space.path()}, {request_timeout});
   ROSTRUM_RETURN_IF_ERROR(client);
   // The space has the checkpoint's tolerated_failures, unless the user has chosen another value.
   const ArchiveOptions options{.path = checkpoint_path, .is_new_space = true};
   const Result<CheckpointSummary> summary =
-      RestoreCheckpoint(*client, manifest, AttachToConsole(options, request_timeout));
+      RestoreCheckpoint(*client, checkpoint, AttachToConsole(options, request_timeout));
   if (!summary.ok()) {
     return MakeError(summary.code(), "{}\nRun `rostrum down --discard` before the next restore.",
                      summary.status().message());
   }
-  ROSTRUM_RETURN_IF_ERROR(WriteAncestry(space, ExtendAncestry(manifest)));
+  ROSTRUM_RETURN_IF_ERROR(WriteAncestry(space, ExtendAncestry(checkpoint)));
   ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(space.path() / kUnfinishedRestoreFile));
   PrintSummary(
       fmt::format("Restored {} streams with {} versions ({}).", summary->stream_count,

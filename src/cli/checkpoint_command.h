@@ -17,6 +17,6 @@ Status WriteAncestry(const SpaceDirectory& space, const SpaceAncestry& ancestry)
 Status MarkRestoreStarted(const SpaceDirectory& space);
 Status CheckRestoreIsFinished(const SpaceDirectory& space);
 Status RestoreSpace(const SpaceDirectory& space, const std::filesystem::path& checkpoint_path,
-                    const CheckpointManifest& manifest, Duration request_timeout);
+                    const OpenedCheckpoint& checkpoint, Duration request_timeout);
 
 }  // namespace rostrum

@@ -244,7 +244,7 @@ Result<uint32_t> ChooseToleratedFailures(const UpArguments& arguments,
 
 Result<SpaceStatus> StartRestoredSpace(const UpArguments& arguments, const fs::path& path) {
   const fs::path directory = arguments.checkpoint_directory.value();
-  const Result<CheckpointManifest> manifest = OpenCheckpoint(directory);
+  const Result<OpenedCheckpoint> manifest = OpenCheckpoint(directory);
   ROSTRUM_RETURN_IF_ERROR(manifest);
   UpArguments restore_arguments = arguments;
   if (arguments.settings_group->count("--tolerated-failures") == 0) {

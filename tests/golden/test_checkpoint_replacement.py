@@ -53,3 +53,14 @@ def test_space_replaces_only_the_checkpoint_that_it_was_restored_from(space, che
     path.write_bytes(original)
     space.run("checkpoint", checkpoint)
     assert not any(checkpoint.glob("rostrum-previous-*"))
+
+
+def test_space_with_the_record_of_an_earlier_release_keeps_the_old_files(space, checkpoint):
+    """Releases 0.3 and 0.4 recorded a checksum of their own encoding of the manifest."""
+    path = space.path / "restored-from"
+    record = path.read_bytes()
+    # The record ends with `manifest_checksum`, which is 0, and `file_checksum`.
+    offset = record.rindex(b"\0")
+    path.write_bytes(record[:offset] + record[offset + 1 :] + b"\0")
+    space.run("checkpoint", checkpoint)
+    assert any(checkpoint.glob("rostrum-previous-*"))

@@ -1,14 +1,6 @@
-"""A checkpoint of the old space deletes the files that a running restore needs, so `up` fails.
-
-Trigger: the old job takes a checkpoint while the next job's `up --restore` starts its nodes. The
-restore fails with a missing pack file. No data is lost: the directory has the newer checkpoint.
-
-Cause: a restore reads the manifest without a lock, and a checkpoint deletes unused packs at once.
-"""
+"""A checkpoint of the old space keeps the files that a running restore needs."""
 
 from concurrent.futures import ThreadPoolExecutor
-
-import pytest
 
 from local_space import LocalSpace
 
@@ -40,6 +32,5 @@ def check_restore(start_cluster, has_concurrent_checkpoint):
         assert {restored_client.get(name).data[0] for name in NAMES} in ({1}, {2})
 
 
-@pytest.mark.xfail(strict=False)
 def test_restore_succeeds_beside_a_checkpoint(start_cluster):
     check_restore(start_cluster, has_concurrent_checkpoint=True)

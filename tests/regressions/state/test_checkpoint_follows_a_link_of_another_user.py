@@ -1,17 +1,10 @@
-"""`checkpoint` accepts another user's directory, and creates a file through that user's link.
-
-Trigger: the checkpoint's path, as in a shared scratch directory, already exists and belongs to
-another user, whose `rostrum-lock` in it is a dangling symbolic link. The command creates the link's
-target as an empty file. Empty files are markers in the space and data directories, such as
-`restoring` and `feature-level-N`. The directory's owner can also delete or replace the checkpoint.
-
-Cause: `CheckpointDirectory::BeginWrite` (src/archive/checkpoint_directory.cc) does not call
-`CheckIsOwned`, and `AcquireLock` opens the file with O_CREAT and without O_NOFOLLOW.
-"""
+"""`checkpoint` and `up --restore` refuse another user's directory, links and files."""
 
 import os
 
 import pytest
+
+from local_space import LocalSpace
 
 OTHER_UID = 65534
 
@@ -31,6 +24,30 @@ def check_nothing_is_created_outside(cluster, has_link):
     assert list(private_directory.iterdir()) == []
 
 
-@pytest.mark.xfail(strict=False)
 def test_link_of_another_user_is_not_followed(start_cluster):
     check_nothing_is_created_outside(start_cluster(3), has_link=True)
+
+
+@pytest.mark.parametrize("name", ["rostrum-lock", "rostrum-manifest"])
+def test_link_of_another_user_in_an_own_directory_is_refused(start_cluster, name):
+    cluster = start_cluster(1, tolerated_failures=0)
+    (directory := cluster.directory / "checkpoint").mkdir()
+    directory.chmod(0o775)
+    (directory / name).symlink_to(target := cluster.directory / "marker")
+    os.lchown(directory / name, OTHER_UID, OTHER_UID)
+    assert f"uid {OTHER_UID}" in cluster.run_cli("checkpoint", directory, check=False).stderr
+    assert not target.exists()
+    assert directory.stat().st_mode & 0o777 == 0o700
+
+
+@pytest.mark.parametrize("pattern", ["", "/rostrum-manifest", "/rostrum-pack-*"])
+def test_restore_refuses_a_file_of_another_user(start_cluster, pattern):
+    cluster = start_cluster(1, tolerated_failures=0)
+    cluster.connect().put("field/0", b"state")
+    cluster.run_cli("checkpoint", directory := cluster.directory / "checkpoint")
+    os.chown(next(cluster.directory.glob(f"checkpoint{pattern}")), OTHER_UID, OTHER_UID)
+    options = {"ram": "64MB", "disk": "256MB", "tolerated_failures": 0}
+    with LocalSpace(cluster.directory / "restored", allow_any_filesystem=True, **options) as space:
+        result = space.start("--restore", directory, node_count=1, check=False)
+    assert result.returncode != 0
+    assert f"uid {OTHER_UID}" in result.stderr

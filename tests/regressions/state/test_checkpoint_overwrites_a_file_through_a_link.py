@@ -1,18 +1,6 @@
-"""`checkpoint` overwrites a private file with the manifest, through another user's link.
-
-Trigger: the owner has created the checkpoint's directory under the umask 002, so a check of its
-owner would pass. While the packs are written, a member of the group replaces the empty
-`rostrum-manifest.tmp-ID` with a symbolic link. A file of that user would receive the manifest,
-with all names and attributes, in the same way.
-
-Cause: `CheckpointDirectory::BeginWrite` (src/archive/checkpoint_directory.cc) creates that file
-with O_EXCL and closes it. `CommitWrite` opens its path again, without O_NOFOLLOW, and does not
-check that it is the same file.
-"""
+"""No member of the owner's group can make `checkpoint` write the manifest through a link."""
 
 import contextlib
-
-import pytest
 
 from harness import spawn_process
 from other_users import (
@@ -52,6 +40,5 @@ def check_private_file_is_unchanged(directory, umask):
     assert private_file.read_bytes() == b"notes\n"
 
 
-@pytest.mark.xfail(strict=False)
 def test_link_of_another_user_is_not_followed(disk_directory):
     check_private_file_is_unchanged(disk_directory, umask="002")

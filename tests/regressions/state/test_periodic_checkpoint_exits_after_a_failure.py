@@ -1,14 +1,4 @@
-"""`checkpoint --every` exits for good when its working directory is deleted.
-
-Trigger: the checkpoint directory is a relative path outside the command's working directory, and
-the job deletes that working directory. The path itself still resolves.
-
-Cause: `ArchiveWorkers::Create` (src/archive/archive_workers.cc) calls the throwing
-`std::filesystem::absolute` for each checkpoint, and the loop in `RunCheckpoints`
-(src/cli/checkpoint_command.cc) handles only a `Status`, so any exception ends the command.
-"""
-
-import time
+"""`checkpoint --every` continues after its working directory is deleted."""
 
 import pytest
 
@@ -25,12 +15,11 @@ def check_command_keeps_running(cluster, checkpoint_path):
         try:
             assert process.stdout.readline().startswith("Saved")
             working_directory.rmdir()
-            time.sleep(4)
-            assert process.poll() is None, process.stderr.read()
+            cluster.connect().put("other/0", b"state")
+            assert any(line.startswith("Saved 2 streams") for line in process.stdout)
         finally:
             process.kill()
 
 
-@pytest.mark.xfail(strict=False)
 def test_command_outlasts_its_working_directory(start_cluster):
     check_command_keeps_running(start_cluster(3), "../checkpoint")
