@@ -10,6 +10,7 @@
 #include "base/parallel.h"
 #include "client/client_impl.h"
 #include "client/name_states.h"
+#include "directory/state/name_state.h"
 #include "protocol/name_restore_messages.h"
 
 namespace rostrum {
@@ -132,18 +133,32 @@ struct NameRestorer {
     for (const NamePart& part : parts) {
       const ArchivedName& name = *part.name;
       if (part.end_index < name.versions.size()) continue;
-      states.emplace_back(
-          RestoreNameRequest{.name = name.state.name,
-                             .expected_version = GetPreviousVersion(name, part.end_index),
-                             .latest_version = name.state.latest_version,
-                             .history = name.state.history,
-                             .call_epoch = call_epoch});
+      RestoreNameRequest request{.name = name.state.name,
+                                 .expected_version = GetPreviousVersion(name, part.end_index),
+                                 .latest_version = name.state.latest_version,
+                                 .call_epoch = call_epoch};
+      if (name.state.history.size() <= kMaxFragmentBytes) {
+        request.history = name.state.history;
+        states.emplace_back(std::move(request));
+      } else {
+        ROSTRUM_RETURN_IF_ERROR(SendHistoryPages(std::move(request), name.state.history));
+      }
       AddAcknowledgements(name.state.name, name.state.acknowledgements, acknowledgements);
       // These versions are retired by then.
       AddAcknowledgements(name.state.name, ListOmittedSkippedVersions(name), acknowledgements);
     }
     ROSTRUM_RETURN_IF_ERROR(SendRequests(std::move(states)));
     return SendRequests(std::move(acknowledgements));
+  }
+
+  Status SendHistoryPages(RestoreNameRequest request, ByteView history) const {
+    Result<std::vector<HistoryPage>> pages = SplitNameHistory(history);
+    ROSTRUM_RETURN_IF_ERROR(pages);
+    for (HistoryPage& page : *pages) {
+      request.history_page = std::move(page);
+      ROSTRUM_RETURN_IF_ERROR(SendRequests({request}));
+    }
+    return {};
   }
 
   void AddAcknowledgements(const std::string& name, const std::map<std::string, VersionSet>& groups,

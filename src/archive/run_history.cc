@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "directory/state/name_state.h"
+#include "protocol/codec.h"
+#include "raft/group.h"
 
 namespace rostrum {
 namespace {
@@ -11,7 +14,7 @@ namespace {
 class PublishedStepSelector {
  public:
   PublishedStepSelector(const ArchiveManifest& stream, const ClusterMap& map) : map_(map) {
-    runs_.RestoreStreams({{stream.stream_name, {.rollbacks = stream.runs.rollbacks}}}, {});
+    runs_.RestoreStream(stream.stream_name, {.rollbacks = stream.runs.rollbacks});
   }
 
   // Returns the steps of `counts` that the history of `name` has, without the rolled-back ones.
@@ -74,6 +77,20 @@ std::optional<RunHistory> MergeRuns(std::span<const StreamRuns> shards) {
     }
   }
   return history;
+}
+
+Status CheckRunHistorySize(const ArchiveManifest& stream) {
+  // The log times of the rollback, and the other fields of the entry, take less than the margin.
+  constexpr uint64_t kMaxHistoryBytes = raft::kMaxCommandBytes - kMiB;
+  const uint64_t size = Encode(stream.runs).size() + Encode(stream.runs.runs).size();
+  if (size <= kMaxHistoryBytes) return {};
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "the {} runs, {} rollbacks and {} incomplete steps of stream {:?} take {} bytes, "
+      "but at most {} can be restored",
+      stream.runs.runs.size(), stream.runs.rollbacks.size(),
+      stream.runs.pending_steps.size() + stream.runs.incomplete_steps.size(), stream.stream_name,
+      size, kMaxHistoryBytes);
 }
 
 std::vector<PendingSteps> DividePendingSteps(const ArchiveManifest& stream, const ClusterMap& map) {

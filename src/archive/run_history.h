@@ -16,4 +16,7 @@ std::optional<RunHistory> MergeRuns(std::span<const StreamRuns> shards);
 // retired, on the shard of its name. The home shard takes the counts for which no name is found.
 std::vector<PendingSteps> DividePendingSteps(const ArchiveManifest& stream, const ClusterMap& map);
 
+// Fails if the runs of `stream` exceed the log entry that restores them.
+Status CheckRunHistorySize(const ArchiveManifest& stream);
+
 }  // namespace rostrum

@@ -83,16 +83,19 @@ class CutCopier {
   };
 
   Status ReadShardState(const ShardCut& shard, ShardState& state) {
+    Bytes part;
     for (session::ReadCutRequest request{{shard.shard, shard.id}};;) {
-      const Result<std::vector<Bytes>> parts = client_.Call(request, options_.call);
-      if (parts.code() == ErrorCode::kNotFound)
-        return {ErrorCode::kRetired, parts.status().message()};
-      ROSTRUM_RETURN_IF_ERROR(parts);
-      if (parts->empty()) break;
-      for (const Bytes& part : *parts) {
-        ROSTRUM_RETURN_IF_ERROR(ShardRestorer::RestorePart(part, state));
+      const Result<std::vector<Fragment>> fragments = client_.Call(request, options_.call);
+      if (fragments.code() == ErrorCode::kNotFound)
+        return {ErrorCode::kRetired, fragments.status().message()};
+      ROSTRUM_RETURN_IF_ERROR(fragments);
+      if (fragments->empty()) break;
+      for (const Fragment& fragment : *fragments) {
+        part.insert(part.end(), fragment.data.begin(), fragment.data.end());
+        if (fragment.has_more) continue;
+        ROSTRUM_RETURN_IF_ERROR(ShardRestorer::RestorePart(std::exchange(part, {}), state));
       }
-      request.shard_request.first_index += parts->size();
+      request.shard_request.first_index += fragments->size();
     }
     while (state.IsSweeping()) state.ApplyEntry({state.time(), TickCommand()});
     return {};
@@ -129,6 +132,10 @@ class CutCopier {
     for (const auto& [name, run] : state.runs().last_deleted_runs()) {
       contents_.last_deleted_runs[name] = std::max(contents_.last_deleted_runs[name], run);
     }
+    for (auto entry = state.runs().derived_streams().FindLowerBound(""); entry.IsValid();
+         entry.Advance()) {
+      if (ArchiveManifest* stream = OpenStream(entry.entry().key)) stream->runs.is_derived = true;
+    }
     for (const auto& [name, runs] : state.runs().streams()) {
       ArchiveManifest* stream = OpenStream(name);
       if (stream == nullptr) continue;
@@ -159,11 +166,14 @@ class CutCopier {
                          "stream {:?} was being rolled back at the time of the cut", name);
       }
       ArchiveManifest& stream = contents_.streams.at(name);
+      history->is_derived |= stream.runs.is_derived;
       history->has_steps_before_recovery = stream.runs.has_steps_before_recovery;
       history->has_run_before_recovery = std::ranges::any_of(shards, [&](const StreamRuns& runs) {
         return runs.HasRunBeforeRecovery(WasRecovered(stream) ? generation_ : RecoveryGeneration{});
       });
       stream.runs = *std::move(history);
+      shards = std::vector<StreamRuns>();
+      ROSTRUM_RETURN_IF_ERROR(CheckRunHistorySize(stream));
     }
     for (ArchiveManifest* stream : streams_with_earlier_steps_)
       stream->runs.has_steps_before_recovery |= WasRecovered(*stream);

@@ -217,7 +217,17 @@ class StreamRestorer {
                        "delete it, and repeat the update after the import",
                        stream.stream_name);
     }
+    ROSTRUM_RETURN_IF_ERROR(CheckRetainsEverything(stream, target.options));
     return CheckProtection(stream);
+  }
+
+  // The restore leaves the target's settings alone if the archive has none.
+  static Status CheckRetainsEverything(const ArchiveManifest& stream, const StreamOptions& target) {
+    if (stream.HasSettings() || target == GetOptionsDuringRestore(target)) return {};
+    return MakeError(ErrorCode::kAlreadyExists,
+                     "stream {:?} has a retention condition or max_bytes, but the archive has no "
+                     "settings; delete the stream, and create it after the import",
+                     stream.stream_name);
   }
 
   Status CheckProtection(const ArchiveManifest& stream) {
@@ -310,6 +320,13 @@ class StreamRestorer {
                                           : stream.space_tolerated_failures};
       ROSTRUM_RETURN_IF_ERROR(
           NameStateAccess::ChangeStream(client_, stream.stream_name, restoration, options_.call));
+    } else if (!options_.is_new_space) {
+      // Another client may have created the stream since it was found empty.
+      const Result<StreamInfo> target = client_.GetStream(stream.stream_name, options_.call);
+      if (target.code() != ErrorCode::kNotFound) {
+        ROSTRUM_RETURN_IF_ERROR(target);
+        ROSTRUM_RETURN_IF_ERROR(CheckRetainsEverything(stream, target->options));
+      }
     }
     if (stream.stream.state == StreamState::kClosed)
       return client_.CloseStream(stream.stream_name, options_.call);
@@ -337,9 +354,12 @@ class StreamRestorer {
   }
 
   Status RestoreRunHistory(const ArchiveManifest& stream) {
-    if (stream.runs.record.revision == 0 && !stream.runs.is_derived &&
-        !stream.runs.has_steps_before_recovery) {
-      return {};
+    if (!stream.runs.NeedsEveryShard()) {
+      if (!stream.runs.is_derived) return {};
+      // `begin_run` asks every shard, so that of any name suffices, and has had the flag before.
+      const std::string& name =
+          stream.names.empty() ? stream.stream_name : stream.names.front().state.name;
+      return SendRuns({map_.GetShard(name), stream.stream_name, map_.epoch, {}, stream.runs});
     }
     const std::vector<PendingSteps> pending_steps = DividePendingSteps(stream, map_);
     RestoreRunsRequest request{{}, stream.stream_name, map_.epoch, stream.runs.runs, stream.runs};

@@ -304,11 +304,13 @@ Task<> Shard::RefreshHealth() {
 
 Result<ClusterMap> Shard::ReadLoggedMap(const raft::Host& host) const {
   ClusterMap map = state_->map();
-  ROSTRUM_RETURN_IF_ERROR(host.VisitUnappliedCommands(id_, [&](ByteView command) {
-    const ShardLogEntry entry = DecodeEntry(command);
+  const auto apply_update = [&](const ShardLogEntry& entry) {
     const auto* update = std::get_if<UpdateMapCommand>(&entry.command);
     if (update != nullptr && update->base_epoch == map.epoch) ApplyMapUpdate(*update, map);
-  }));
+  };
+  std::ranges::for_each(state_->deferred_entries(), apply_update);
+  ROSTRUM_RETURN_IF_ERROR(host.VisitUnappliedCommands(
+      id_, [&](ByteView command) { apply_update(DecodeEntry(command)); }));
   return map;
 }
 
@@ -359,6 +361,7 @@ std::unique_ptr<raft::SnapshotSink> Shard::BeginRestore() {
 }
 
 void Shard::OnLeadershipStarted(raft::Term term) {
+  state_->ApplyDeferredEntries(kCurrentShardRules);
   leadership_epoch_ = view_.map().epoch;
   leader_ = std::make_unique<ShardLeader>(
       LeaderContext(id_, rpc_, view_, *group_, *state_, group_->GetStatus().inherited_idle_time),

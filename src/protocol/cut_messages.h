@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "base/bytes.h"
 #include "base/ids.h"
+#include "protocol/fragment.h"
 #include "protocol/message.h"
 #include "rostrum/types.h"
 
@@ -48,11 +48,11 @@ struct ConfirmCutRequest {
   uint64_t cut_id = 0;
 };
 
-// Returns parts of the state's snapshot from `first_index`, and none after the last. The index must
-// repeat the previous request or continue its reply.
+// Returns the fragments of the parts of the state's snapshot from `first_index`, and none after the
+// last. The index must repeat the previous request or continue its reply.
 struct ReadCutRequest {
   static constexpr MessageType kType{Plane::kConsensus, "ReadCut"};
-  using Reply = std::vector<Bytes>;
+  using Reply = std::vector<Fragment>;
 
   RaftGroupId shard{};
   uint64_t cut_id = 0;
@@ -101,7 +101,7 @@ struct TakeCutRequest {
 
 struct ReadCutRequest {
   static constexpr MessageType kType{Plane::kSession, "session.ReadCut"};
-  using Reply = std::vector<Bytes>;
+  using Reply = std::vector<Fragment>;
 
   rostrum::ReadCutRequest shard_request;
   Duration timeout{};

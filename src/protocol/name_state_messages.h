@@ -4,11 +4,13 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/bytes.h"
 #include "protocol/cluster_map.h"
+#include "protocol/fragment.h"
 #include "protocol/message.h"
 #include "protocol/version_set.h"
 
@@ -49,6 +51,13 @@ struct ListNameStatesRequest {
   std::string start_after;
 };
 
+// One piece of a history that is too large for one log entry. See SplitNameHistory.
+struct HistoryPage {
+  Bytes version_details;  // Of some live versions. Such a page has nothing else.
+  uint64_t offset = 0;    // Of `fragment` in the rest of the history.
+  Fragment fragment;
+};
+
 // Advances a name from `expected_version` to `latest_version`. The versions in between count as
 // retired. Fails with kAlreadyExists if the name's latest version is neither of the two.
 struct RestoreNameRequest {
@@ -61,6 +70,8 @@ struct RestoreNameRequest {
   Version latest_version = 0;
   Bytes history;       // Replaces the name's history, unless it is empty.
   Epoch call_epoch{};  // The request fails if the stream was deleted after this epoch.
+  // Instead of `history`. The last page advances the name.
+  std::optional<HistoryPage> history_page;
 };
 
 namespace session {

@@ -24,6 +24,9 @@ struct RunHistory {
   bool has_run_before_recovery = false;
   // Likewise after the commit of a live version that has a step.
   bool has_steps_before_recovery = false;
+
+  // False if it has at most `is_derived`.
+  bool NeedsEveryShard() const { return record.revision != 0 || has_steps_before_recovery; }
 };
 
 // A running import repeats its reservation several times within this time.

@@ -135,6 +135,7 @@ void Core::EraseLog(LogPosition vote_floor, TimePoint now) {
   state_.self.nonce = GenerateRandom() | 1;
   state_.hard_state.vote_floor = std::max(state_.hard_state.vote_floor, vote_floor);
   is_hard_state_dirty_ = true;
+  is_snapshot_corrupt_ = false;
   state_.log = EntryLog({}, {});
   state_.stored_commit_index = LogIndex{};
 }

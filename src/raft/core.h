@@ -61,6 +61,10 @@ class Core {
   void InstallSnapshot(const SnapshotMetadata& snapshot, TimePoint now);
   // Discards the log and continues as a new member. `vote_floor` must be a committed position.
   void EraseLog(LogPosition vote_floor, TimePoint now);
+  // A member with a corrupt snapshot still votes, but a recovery counts it as one without a log,
+  // and erases that.
+  void SetSnapshotCorrupt(bool is_corrupt);
+  bool is_snapshot_corrupt() const { return is_snapshot_corrupt_; }
 
   // Call both after each batch of inputs, in this order.
   std::vector<Message> TakeMessages();
@@ -107,6 +111,7 @@ class Core {
   LogIndex GetKnownCommitIndex() const;
   // Erases the log if it is of an earlier generation than `term`.
   void DiscardEarlierGeneration(Term term);
+  void DiscardUnusableLog();
   void RewriteUncommittedEntries(Entry::Payload first_payload);
 
   // A candidate's log must reach this position.
@@ -135,6 +140,7 @@ class Core {
   TimePoint deadline_ = kNoDeadline;
   bool can_lead_ = false;
   bool has_diverged_ = false;
+  bool is_snapshot_corrupt_ = false;
 
   bool is_hard_state_dirty_ = false;
   bool is_write_requested_ = false;

@@ -8,8 +8,20 @@
 #include "raft/reconfiguration.h"
 
 namespace rostrum::raft {
+namespace {
+
+// Only for a log that has not been compacted since it was loaded or received.
+LogPosition GetSnapshotPosition(const EntryLog& log) { return log.GetPosition(log.GetBaseIndex()); }
+
+}  // namespace
 
 MemberSummary Core::Summarize() const {
+  if (is_snapshot_corrupt_) {
+    return {.id = self(),
+            .term = term(),
+            .voting_position = std::max(hard_state().vote_floor, GetSnapshotPosition(log())),
+            .is_stale = hard_state().is_stale};
+  }
   return {.id = self(),
           .term = term(),
           .last = log().GetLastPosition(),
@@ -52,11 +64,22 @@ void Core::SetPlacement(Placement placement) {
   const auto first_term = GetGenerationStart<Term>(placement.generation);
   state_.placement = std::move(placement);
   if (term() < first_term) EnterTerm(first_term);
+  DiscardUnusableLog();
   // Another member has won. This one would create the group again if every voter lost its log.
   if (state_.placement.is_bootstrapped && IsBootstrapping() && !rebootstrap_payload_) {
     bootstrap_configuration_.reset();
     BecomeFollower();
   }
+}
+
+void Core::SetSnapshotCorrupt(bool is_corrupt) {
+  is_snapshot_corrupt_ = is_corrupt;
+  DiscardUnusableLog();
+}
+
+// A recovery has given up the entries that no other member has.
+void Core::DiscardUnusableLog() {
+  if (is_snapshot_corrupt_ && IsFenced()) EraseLog(GetSnapshotPosition(log()), now_);
 }
 
 bool Core::IsBootstrapping() const {

@@ -27,7 +27,8 @@ class SnapshotSource {
 
   // Does a fraction of the work of ReadNextPart. Returns true once nothing is left to prepare.
   virtual bool PrepareNextPart() { return true; }
-  // Returns the next part, of about 64 KiB, or no value after the last.
+  // Returns the next part, or no value after the last. It may have any size, but one of much more
+  // than 64 KiB stalls the loop.
   virtual std::optional<Bytes> ReadNextPart() = 0;
 };
 
@@ -70,6 +71,9 @@ class SwappingSnapshotSink final : public SnapshotSink {
   CommandApplier apply_command_;
   State state_;
 };
+
+// A frame has room for such a command, and for the entries that precede it in a message.
+inline constexpr uint64_t kMaxCommandBytes = 60 * kMiB;
 
 class StateMachine {
  public:
@@ -144,8 +148,9 @@ class Group {
   virtual void SetPlacement(Placement placement) = 0;
 
   // Appends commands in the order in which their tasks start, and returns the result of
-  // StateMachine::Apply. Fails with kNotLeader, or kUnavailable if the queue is full, when nothing
-  // was appended, and with kOutcomeUnknown if leadership ended later.
+  // StateMachine::Apply. Fails with kNotLeader, kUnavailable if the queue is full, or
+  // kInvalidArgument above kMaxCommandBytes, when nothing was appended, and with kOutcomeUnknown if
+  // leadership ended later.
   virtual Task<Result<Bytes>> Propose(Bytes command) = 0;
 
   // Read-index. On success, the state machine reflects every command that committed before the task

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <limits>
 #include <string_view>
 
 #include "base/errors.h"
@@ -16,7 +17,6 @@ namespace {
 
 constexpr std::string_view kLogFormat = "rostrum-raft-log";
 constexpr uint64_t kSegmentBytes = 4 * kMiB;  // The last record of a segment may exceed it.
-constexpr uint64_t kMaxSegmentFileBytes = kGiB;
 // An idle group stays small, and a busy one extends its file once in this many writes.
 constexpr uint64_t kPreallocatedWriteCount = 64;
 constexpr uint64_t kMinPreallocationBytes = 64 * kKiB;
@@ -134,7 +134,7 @@ Status LogFile::AppendWrite(const LogWrite& write) {
 
 Status LogFile::LoadSegment(uint64_t number, bool is_last, StoredGroup& stored) {
   const std::filesystem::path path = GetSegmentPath(number);
-  const Result<Bytes> contents = ReadFile(path, kMaxSegmentFileBytes);
+  const Result<Bytes> contents = ReadFile(path, std::numeric_limits<uint64_t>::max());
   ROSTRUM_RETURN_IF_ERROR(contents);
   const Result<SegmentSummary> summary = ReplaySegment(*contents, stored);
   ROSTRUM_RETURN_IF_ERROR(summary);

@@ -86,6 +86,11 @@ void Member::SetPlacement(Placement placement) {
 
 Task<Result<Bytes>> Member::Propose(Bytes command) {
   if (!IsLeader()) co_return MakeNotLeaderError(context_.group);
+  if (command.size() > kMaxCommandBytes) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "a log entry of {} bytes for group {} exceeds the limit of {} bytes",
+                        command.size(), ToInteger(context_.group), kMaxCommandBytes);
+  }
   if (queued_bytes_ >= context_.options.max_pending_bytes) {
     co_return MakeError(ErrorCode::kUnavailable, "group {} has {} bytes of queued proposals",
                         ToInteger(context_.group), queued_bytes_);
@@ -127,6 +132,7 @@ GroupStatus Member::GetStatus() const {
 }
 
 Status Member::VisitUnappliedCommands(const std::function<void(ByteView)>& visit) const {
+  if (core_.is_snapshot_corrupt()) return {};
   if (!CanApply()) return {ErrorCode::kUnavailable, "a voter is still restoring its snapshot"};
   for (LogIndex index = context_.applied_index + 1; index <= core_.log().GetLastIndex();
        index = index + 1) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "protocol/fragment.h"
 #include "protocol/message.h"
 #include "raft/types.h"
 
@@ -86,9 +87,10 @@ struct SnapshotPartRequest {
   uint64_t transfer_id = 0;
   SnapshotMetadata metadata;
   uint32_t part_index = 0;
-  Bytes data;
-  uint64_t checksum = 0;
-  bool is_paced = false;  // The recipient may delay its reply.
+  Fragment fragment;
+  uint64_t checksum = 0;     // Of the fragment.
+  bool is_paced = false;     // The recipient may delay its reply.
+  uint64_t part_offset = 0;  // Of the fragment.
 };
 
 }  // namespace rostrum::raft

@@ -20,7 +20,6 @@ namespace {
 constexpr std::string_view kSnapshotFormat = "rostrum-raft-snapshot";
 constexpr std::string_view kPendingFileName = "snapshot.pending";
 constexpr uint64_t kMaxHeaderBytes = 256;
-constexpr uint64_t kMaxRecordBytes = 256 * kMiB;
 // Log syncs queue behind the disk's outstanding writes, so a snapshot keeps few of them.
 constexpr uint64_t kMaxUnsyncedBytes = kMiB;
 
@@ -109,7 +108,8 @@ Status SnapshotFile::ReadFooter() {
 }
 
 Result<Bytes> SnapshotFile::ReadRange(uint64_t begin, uint64_t end) const {
-  if (end < begin || end - begin > kMaxRecordBytes) {
+  // Every offset is within the file, whose size is the only limit of a record.
+  if (end < begin) {
     return MakeError(ErrorCode::kCorruption, "offsets {} to {} cannot be a record", begin, end);
   }
   Bytes buffer(end - begin);

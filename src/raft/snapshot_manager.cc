@@ -15,6 +15,7 @@ namespace {
 
 // In election timeouts. A commit that takes longer still finishes.
 constexpr int kPartTimeoutFactor = 5;
+constexpr Duration kPartTimeoutPerMiB = std::chrono::milliseconds(200);
 // Leaves the disk and the event loop to commits for most of a snapshot's duration.
 constexpr Duration kPausePerSlice = std::chrono::microseconds(250);
 constexpr uint32_t kUnpacedPartCount = 16;
@@ -37,7 +38,10 @@ void SnapshotManager::Advance() {
     if (context_.state_machine != nullptr) ResetStateMachine();
     rewrite_index_.reset();
   }
-  if (writer_ == Writer::kRemote && context_.GetTime() >= incoming_.expiry) writer_ = Writer::kNone;
+  if (writer_ == Writer::kRemote && context_.GetTime() >= incoming_.expiry) {
+    writer_ = Writer::kNone;
+    incoming_ = {};
+  }
 
   Leader* leader = core_.leader();
   if (leader == nullptr || sending_term_ != core_.term()) send_tasks_.CancelAll();
@@ -82,10 +86,12 @@ void SnapshotManager::RequestRewrite(LogIndex index, const Status& cause) {
 }
 
 Task<Result<EmptyReply>> SnapshotManager::ReceivePart(SnapshotPartRequest request) {
-  ROSTRUM_CO_RETURN_IF_ERROR(AcceptPart(request));
+  ROSTRUM_CO_RETURN_IF_ERROR(AcceptFragment(request));
+  if (request.fragment.has_more) co_return EmptyReply{};
   if (request.part_index < request.metadata.part_count) {
+    Bytes part = std::exchange(incoming_.part, {});
     ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.storage.WriteSnapshotPart(
-        context_.group, request.part_index, std::move(request.data)));
+        context_.group, request.part_index, std::move(part)));
     if (request.is_paced) co_await context_.storage.AwaitTransferTurn();
   } else {
     const Future<Status> commit = StartCommit(std::move(request.metadata));
@@ -243,7 +249,7 @@ Task<Status> SnapshotManager::SendParts(MemberId recipient, SnapshotMetadata sna
   EventLoop& loop = context_.rpc.loop();
   SnapshotPartRequest request{context_.group, recipient, loop.GenerateRandom(), snapshot};
   for (; request.part_index <= snapshot.part_count; ++request.part_index) {
-    request.data.clear();
+    Bytes data;
     if (request.part_index < snapshot.part_count) {
       Result<Bytes> part = co_await context_.storage.ReadSnapshotPart(
           context_.group, snapshot.position.index, request.part_index);
@@ -251,17 +257,34 @@ Task<Status> SnapshotManager::SendParts(MemberId recipient, SnapshotMetadata sna
         RequestRewrite(snapshot.position.index, part.status());
       }
       ROSTRUM_CO_RETURN_IF_ERROR(part);
-      request.data = std::move(*part);
+      data = std::move(*part);
     }
     request.is_paced = request.part_index >= kUnpacedPartCount && !IsTransferUrgent(recipient);
-    request.checksum = ComputeChecksum(request.data);
-    const TimePoint deadline =
-        loop.MakeDeadline(kPartTimeoutFactor * context_.options.election_timeout);
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await context_.rpc.Call(recipient.node, request, deadline));
-    if (core_.leader() != nullptr) core_.leader()->RecordSnapshotProgress(recipient);
-    if (request.is_paced) co_await context_.storage.AwaitTransferTurn();
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await SendPart(request, std::move(data)));
   }
   co_return Status();
+}
+
+Task<Status> SnapshotManager::SendPart(SnapshotPartRequest& request, Bytes part) {
+  ByteView remaining_data = part;
+  do {
+    request.part_offset = part.size() - remaining_data.size();
+    request.fragment = ConsumeFragment(remaining_data);
+    request.checksum = ComputeChecksum(request.fragment.data);
+    // The recipient writes the whole part before its last reply.
+    const TimePoint deadline = context_.rpc.loop().MakeDeadline(
+        GetPartTimeout(request.fragment.has_more ? 0 : part.size()));
+    ROSTRUM_CO_RETURN_IF_ERROR(
+        co_await context_.rpc.Call(request.recipient.node, request, deadline));
+    if (core_.leader() != nullptr) core_.leader()->RecordSnapshotProgress(request.recipient);
+    if (request.is_paced) co_await context_.storage.AwaitTransferTurn();
+  } while (request.fragment.has_more);
+  co_return Status();
+}
+
+Duration SnapshotManager::GetPartTimeout(uint64_t part_size) const {
+  return kPartTimeoutFactor * context_.options.election_timeout +
+         kPartTimeoutPerMiB * static_cast<int64_t>(part_size / kMiB);
 }
 
 Future<Status> SnapshotManager::StartCommit(SnapshotMetadata snapshot) {
@@ -295,11 +318,21 @@ Task<Result<Bytes>> SnapshotManager::ReadPartToRestore(LogPosition position, uin
   while (true) {
     Result<Bytes> part =
         co_await context_.storage.ReadSnapshotPart(context_.group, position.index, part_index);
-    if (part.ok() || part.code() == ErrorCode::kNotFound) co_return part;
-    // Unlike wrong bytes, a failed read can be transient, so it counts only if a leader can replace
-    // the snapshot.
-    if (part.code() == ErrorCode::kCorruption ||
-        (context_.GetTime() >= deadline && core_.leader_node())) {
+    const bool is_corrupt = part.code() == ErrorCode::kCorruption;
+    if (is_corrupt && !core_.is_snapshot_corrupt() && !core_.leader_node()) {
+      Log(LogLevel::kError,
+          "group {} keeps its damaged snapshot until it has a leader, or until `rostrum recover`: "
+          "{}",
+          ToInteger(context_.group), part.status().message());
+    }
+    if (is_corrupt != core_.is_snapshot_corrupt()) {
+      core_.SetSnapshotCorrupt(is_corrupt);
+      context_.NotifyChange();
+    }
+    if (part.ok() || part.code() == ErrorCode::kNotFound || !core_.HasLog()) co_return part;
+    // Without a leader, these files may be the last copy. Unlike wrong bytes, a failed read is
+    // likely to be transient.
+    if (core_.leader_node() && (is_corrupt || context_.GetTime() >= deadline)) {
       // The log is useless without its snapshot. The node rejoins like one with a stale disk.
       Log(LogLevel::kError, "group {} discards its damaged snapshot and rejoins: {}",
           ToInteger(context_.group), part.status().message());
@@ -311,8 +344,9 @@ Task<Result<Bytes>> SnapshotManager::ReadPartToRestore(LogPosition position, uin
   }
 }
 
-Status SnapshotManager::AcceptPart(const SnapshotPartRequest& request) {
-  if (ComputeChecksum(request.data) != request.checksum) {
+Status SnapshotManager::AcceptFragment(const SnapshotPartRequest& request) {
+  const Bytes& data = request.fragment.data;
+  if (ComputeChecksum(data) != request.checksum) {
     return MakeError(ErrorCode::kCorruption, "snapshot part {} fails its checksum",
                      request.part_index);
   }
@@ -321,19 +355,20 @@ Status SnapshotManager::AcceptPart(const SnapshotPartRequest& request) {
     return MakeError(ErrorCode::kUnavailable, "the member does not need the snapshot at index {}",
                      ToInteger(request.metadata.position.index));
   }
-  if (request.part_index == 0) {
+  if (request.part_index == 0 && request.part_offset == 0) {
     take_task_.CancelAll();
     writer_ = Writer::kRemote;
     incoming_ = {request.transfer_id};
   }
   if (writer_ != Writer::kRemote || incoming_.id != request.transfer_id ||
-      incoming_.next_part_index != request.part_index) {
+      incoming_.next_part_index != request.part_index ||
+      incoming_.part.size() != request.part_offset) {
     return MakeError(ErrorCode::kUnavailable, "snapshot part {} is out of sequence",
                      request.part_index);
   }
-  ++incoming_.next_part_index;
-  incoming_.expiry =
-      context_.GetTime() + 2 * kPartTimeoutFactor * context_.options.election_timeout;
+  incoming_.part.insert(incoming_.part.end(), data.begin(), data.end());
+  if (!request.fragment.has_more) ++incoming_.next_part_index;
+  incoming_.expiry = context_.GetTime() + 2 * GetPartTimeout(incoming_.part.size());
   return {};
 }
 

@@ -40,6 +40,7 @@ class SnapshotManager {
     uint64_t id = 0;
     uint32_t next_part_index = 0;
     TimePoint expiry;
+    Bytes part;  // The fragments of part `next_part_index` so far.
   };
 
   bool IsSnapshotDue() const;
@@ -52,11 +53,13 @@ class SnapshotManager {
   Task<> SendSnapshot(MemberId recipient);
   bool IsTransferUrgent(MemberId recipient) const;
   Task<Status> SendParts(MemberId recipient, SnapshotMetadata snapshot);
+  Task<Status> SendPart(SnapshotPartRequest& request, Bytes part);
+  Duration GetPartTimeout(uint64_t part_size) const;
   // The commit continues if the caller is cancelled, so that `snapshot_` follows the storage.
   Future<Status> StartCommit(SnapshotMetadata snapshot);
   Task<Status> CommitSnapshot(SnapshotMetadata snapshot);
   Task<Result<Bytes>> ReadPartToRestore(LogPosition position, uint32_t part_index);
-  Status AcceptPart(const SnapshotPartRequest& request);
+  Status AcceptFragment(const SnapshotPartRequest& request);
 
   MemberContext& context_;
   Core& core_;

@@ -8,8 +8,8 @@ namespace {
 
 class ListSnapshotSource : public raft::SnapshotSource {
  public:
-  explicit ListSnapshotSource(const std::vector<uint64_t>& values)
-      : values_(values), value_count_(values.size()) {}
+  ListSnapshotSource(const std::vector<uint64_t>& values, size_t padding)
+      : values_(values), value_count_(values.size()), padding_(padding) {}
 
   std::optional<Bytes> ReadNextPart() override {
     constexpr size_t kValuesPerPart = 32;
@@ -18,12 +18,13 @@ class ListSnapshotSource : public raft::SnapshotSource {
     while (next_index_ < value_count_ && part.size() < kValuesPerPart) {
       part.push_back(values_.at(next_index_++));
     }
-    return Encode(part);
+    return Encode(std::pair(Bytes(std::exchange(padding_, 0)), part));
   }
 
  private:
   const std::vector<uint64_t>& values_;
   size_t value_count_;
+  size_t padding_;
   size_t next_index_ = 0;
 };
 
@@ -35,7 +36,7 @@ Bytes ListStateMachine::Apply(ByteView command) {
 }
 
 std::unique_ptr<raft::SnapshotSource> ListStateMachine::BeginSnapshot() {
-  return std::make_unique<ListSnapshotSource>(state_.values);
+  return std::make_unique<ListSnapshotSource>(state_.values, snapshot_padding_);
 }
 
 std::unique_ptr<raft::SnapshotSink> ListStateMachine::BeginRestore() {
@@ -49,9 +50,9 @@ std::unique_ptr<raft::SnapshotSink> ListStateMachine::BeginRestore() {
 }
 
 Status ListStateMachine::DecodePart(ByteView part, State& state) {
-  const Result<std::vector<uint64_t>> values = Decode<std::vector<uint64_t>>(part);
-  ROSTRUM_RETURN_IF_ERROR(values);
-  state.values.insert(state.values.end(), values->begin(), values->end());
+  const auto contents = Decode<std::pair<Bytes, std::vector<uint64_t>>>(part);
+  ROSTRUM_RETURN_IF_ERROR(contents);
+  state.values.insert(state.values.end(), contents->second.begin(), contents->second.end());
   ++state.restored_part_count;
   return {};
 }

@@ -21,6 +21,9 @@ class ListStateMachine : public raft::StateMachine {
   // The commands that the last restore applied in the background.
   uint64_t replayed_command_count() const { return state_.replayed_command_count; }
 
+  // Adds this many bytes to the first part of each snapshot.
+  void set_snapshot_padding(size_t byte_count) { snapshot_padding_ = byte_count; }
+
   Bytes Apply(ByteView command) override;
   std::unique_ptr<raft::SnapshotSource> BeginSnapshot() override;
   std::unique_ptr<raft::SnapshotSink> BeginRestore() override;
@@ -38,6 +41,7 @@ class ListStateMachine : public raft::StateMachine {
 
   State state_;
   bool is_leader_ = false;
+  size_t snapshot_padding_ = 0;
 };
 
 // Runs one group. Node N is in failure domain N % `domain_count`.

@@ -9,7 +9,7 @@ namespace rostrum {
 namespace {
 
 constexpr size_t kMaxCutCount = 16;
-constexpr size_t kMaxPartsPerReply = 4;  // Bounds one step of the consensus loop.
+constexpr size_t kMaxFragmentsPerReply = 4;  // Bounds one step of the consensus loop.
 
 Status MakeUnknownCutError(RaftGroupId shard) {
   return MakeError(ErrorCode::kNotFound,
@@ -91,24 +91,28 @@ Task<Result<bool>> CutTable::Serve(ConfirmCutRequest request) {
   co_return (*cut)->change_count == change_count_;
 }
 
-Task<Result<std::vector<Bytes>>> CutTable::Serve(ReadCutRequest request) {
+Task<Result<std::vector<Fragment>>> CutTable::Serve(ReadCutRequest request) {
   const Result<Cut*> entry = UseCut(request.cut_id);
   ROSTRUM_CO_RETURN_IF_ERROR(entry);
   Cut& cut = **entry;
-  if (request.first_index == cut.first_part_index + cut.parts.size()) {
-    cut.first_part_index = request.first_index;
-    cut.parts.clear();
-    while (cut.snapshot && cut.parts.size() < kMaxPartsPerReply) {
-      if (std::optional<Bytes> part = cut.snapshot->ReadNextPart()) {
-        cut.parts.push_back(std::move(*part));
+  if (request.first_index == cut.first_fragment_index + cut.fragments.size()) {
+    cut.first_fragment_index = request.first_index;
+    cut.fragments.clear();
+    while (cut.snapshot && cut.fragments.size() < kMaxFragmentsPerReply) {
+      if (!cut.unread_data.empty()) {
+        cut.fragments.push_back(ConsumeFragment(cut.unread_data));
+      } else if (std::optional<Bytes> part = cut.snapshot->ReadNextPart()) {
+        cut.part = std::move(*part);
+        cut.unread_data = cut.part;
       } else {
         cut.snapshot.reset();
       }
     }
   }
-  if (request.first_index == cut.first_part_index) co_return cut.parts;
-  co_return MakeError(ErrorCode::kInvalidArgument, "first_index is {}, but the cut is at part {}",
-                      request.first_index, cut.first_part_index);
+  if (request.first_index == cut.first_fragment_index) co_return cut.fragments;
+  co_return MakeError(ErrorCode::kInvalidArgument,
+                      "first_index is {}, but the cut is at fragment {}", request.first_index,
+                      cut.first_fragment_index);
 }
 
 Task<Result<ReplicaBytes>> CutTable::Serve(RenewCutRequest request) {

@@ -20,7 +20,7 @@ class CutTable {
 
   Task<Result<ShardCut>> Serve(BeginCutRequest request);
   Task<Result<bool>> Serve(ConfirmCutRequest request);
-  Task<Result<std::vector<Bytes>>> Serve(ReadCutRequest request);
+  Task<Result<std::vector<Fragment>>> Serve(ReadCutRequest request);
   Task<Result<ReplicaBytes>> Serve(RenewCutRequest request);
 
   // While it is true, requests should wait before they enter the log. Only the success of a cut
@@ -39,8 +39,10 @@ class CutTable {
     std::optional<Duration> log_time;
     uint64_t change_count = 0;
     std::unique_ptr<ShardSnapshotSource> snapshot;  // Null after its last part.
-    uint64_t first_part_index = 0;
-    std::vector<Bytes> parts;  // Of the last reply.
+    Bytes part;
+    ByteView unread_data;  // The end of `part`.
+    uint64_t first_fragment_index = 0;
+    std::vector<Fragment> fragments;  // Of the last reply.
   };
 
   TimePoint GetHoldEndTime() const;

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxPageNames = 256;
 constexpr size_t kMaxPageVersions = 65536;
 constexpr size_t kMaxPageHistoryBytes = 4 * kMiB;
+constexpr size_t kMaxVersionsPerHistoryPage = 8192;
 
 // The contents of NameState::history. Archives store it, so only append to it.
 struct NameHistory {
@@ -78,6 +79,43 @@ NameState DescribeName(const Catalog& catalog, NameId name, const NameRow& row) 
   return state;
 }
 
+Status MakeMalformedHistoryError(const std::string& name) {
+  return MakeError(ErrorCode::kInvalidArgument, "the history of {:?} is malformed", name);
+}
+
+// Gives a reclaimed name its row.
+Status CheckNameIsRestorable(Catalog& catalog, const ClusterMap& map,
+                             const RestoreNameRequest& request) {
+  if (map.MayBeDeletedAfter(request.name, request.call_epoch)) {
+    return MakeError(ErrorCode::kNotFound, "the stream of {:?} was deleted during the import",
+                     request.name);
+  }
+  const std::optional<NameId> name = catalog.FindNameForUpdate(request.name);
+  const Version version = name ? catalog.GetName(*name).latest_version : 0;
+  if (version == request.expected_version || version == request.latest_version) return {};
+  return MakeError(ErrorCode::kAlreadyExists,
+                   "name {:?} is at version {}, but the import expected {}", request.name, version,
+                   request.expected_version);
+}
+
+// A paused worker can repeat its request after the restore, and must not undo later changes. Only a
+// history imports an origin for the last version.
+bool HasRestoredHistory(const NameRow& row, const RestoreNameRequest& request) {
+  return row.latest_version == request.latest_version &&
+         row.details->imported_origins.contains(row.latest_version);
+}
+
+void RestoreVersionDetails(Catalog& catalog, NameId name, const NameHistory& history) {
+  for (const auto& [number, sequence] : history.version_sequences) {
+    if (const auto id = catalog.FindVersion(name, number)) {
+      catalog.GetMutableVersion(*id).sequence.GetMutableValue() = sequence;
+    }
+  }
+  for (const Version superseded : history.superseded_versions) {
+    if (const auto id = catalog.FindVersion(name, superseded)) catalog.SupersedeStep(*id);
+  }
+}
+
 }  // namespace
 
 NameStatePage ListNameStates(const Catalog& catalog, const ClusterMap& map,
@@ -104,35 +142,21 @@ NameStatePage ListNameStates(const Catalog& catalog, const ClusterMap& map,
 
 Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
                                 const RestoreNameRequest& request, ShardRules rules) {
-  if (map.MayBeDeletedAfter(request.name, request.call_epoch)) {
-    return MakeError(ErrorCode::kNotFound, "the stream of {:?} was deleted during the import",
-                     request.name);
-  }
-  const std::optional<NameId> existing = catalog.FindNameForUpdate(request.name);
-  const Version version = existing ? catalog.GetName(*existing).latest_version : 0;
-  if (version != request.expected_version && version != request.latest_version) {
-    return MakeError(ErrorCode::kAlreadyExists,
-                     "name {:?} is at version {}, but the import expected {}", request.name,
-                     version, request.expected_version);
-  }
+  ROSTRUM_RETURN_IF_ERROR(CheckNameIsRestorable(catalog, map, request));
+  const std::optional<NameId> existing = catalog.FindName(request.name);
   const Result<NameHistory> history =
       request.history.empty() ? NameHistory() : Decode<NameHistory>(request.history);
   if (!history.ok() || !history->sequences.IsValid() || !history->steps.IsValid() ||
       !history->event_sequences.IsValid() || !history->valid_steps->IsValid() ||
       !history->retained_sequences->stepless_numbers.IsValid()) {
-    return MakeError(ErrorCode::kInvalidArgument, "the history of {:?} is malformed", request.name);
+    return MakeMalformedHistoryError(request.name);
   }
 
   const NameId name = existing ? *existing : catalog.AddName(request.name);
   NameRow& row = catalog.GetMutableName(name);
+  const bool is_repeat = rules >= ShardRules::kRelease4 && HasRestoredHistory(row, request);
   row.latest_version = request.latest_version;
-  if (request.history.empty()) return name;
-  // A paused worker can repeat its request after the restore, and must not undo later changes. Only
-  // a history imports an origin for the last version.
-  if (rules >= ShardRules::kRelease4 && version == request.latest_version &&
-      row.details->imported_origins.contains(version)) {
-    return name;
-  }
+  if (request.history.empty() || is_repeat) return name;
   row.sequences = history->sequences;
   row.steps = history->steps;
   if (!history->origins.empty()) catalog.ImportOrigins(name, history->origins);
@@ -163,15 +187,60 @@ Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
     catalog.UpdateEventSequences(name,
                                  [&](EventSequenceSet& set) { set = history->event_sequences; });
   }
-  for (const auto& [number, sequence] : history->version_sequences) {
-    if (const auto id = catalog.FindVersion(name, number)) {
-      catalog.GetMutableVersion(*id).sequence.GetMutableValue() = sequence;
-    }
-  }
-  for (const Version superseded : history->superseded_versions) {
-    if (const auto id = catalog.FindVersion(name, superseded)) catalog.SupersedeStep(*id);
-  }
+  RestoreVersionDetails(catalog, name, *history);
   return name;
+}
+
+Result<std::vector<HistoryPage>> SplitNameHistory(ByteView history) {
+  Result<NameHistory> rest = Decode<NameHistory>(history);
+  ROSTRUM_RETURN_IF_ERROR(rest);
+  std::vector<HistoryPage> pages;
+  while (!rest->version_sequences.empty() || !rest->superseded_versions.empty()) {
+    NameHistory details;
+    auto& sequences = rest->version_sequences;
+    while (!sequences.empty() && details.version_sequences.size() < kMaxVersionsPerHistoryPage)
+      details.version_sequences.insert(sequences.extract(sequences.begin()));
+    // Catalog::SupersedeStep moves the later versions of the name, so the highest come first.
+    auto& superseded = rest->superseded_versions;
+    for (; !superseded.empty() && details.superseded_versions.size() < kMaxVersionsPerHistoryPage;
+         superseded.pop_back()) {
+      details.superseded_versions.push_back(superseded.back());
+    }
+    pages.push_back({.version_details = Encode(details)});
+  }
+  const Bytes encoded = Encode(*rest);
+  for (ByteView remaining_data = encoded; !remaining_data.empty();) {
+    const uint64_t offset = encoded.size() - remaining_data.size();
+    pages.push_back({.offset = offset, .fragment = ConsumeFragment(remaining_data)});
+  }
+  return pages;
+}
+
+Result<std::optional<Bytes>> RestoreHistoryPage(Catalog& catalog, const ClusterMap& map,
+                                                const RestoreNameRequest& request,
+                                                PartialHistories& partial_histories) {
+  ROSTRUM_RETURN_IF_ERROR(CheckNameIsRestorable(catalog, map, request));
+  const std::optional<NameId> name = catalog.FindName(request.name);
+  if (name && HasRestoredHistory(catalog.GetName(*name), request)) return std::optional<Bytes>();
+  const HistoryPage& page = request.history_page.value();
+  if (!page.version_details.empty()) {
+    const Result<NameHistory> details = Decode<NameHistory>(page.version_details);
+    if (!details.ok()) return MakeMalformedHistoryError(request.name);
+    if (name) RestoreVersionDetails(catalog, *name, *details);
+    return std::optional<Bytes>();
+  }
+  const auto entry = partial_histories.find(request.name);
+  const uint64_t received_bytes = entry == partial_histories.end() ? 0 : entry->second.size();
+  if (page.offset < received_bytes) return std::optional<Bytes>();
+  if (page.offset > received_bytes) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a page of the history of {:?} has offset {}; expected {}", request.name,
+                     page.offset, received_bytes);
+  }
+  Bytes& history = partial_histories[request.name];
+  history.insert(history.end(), page.fragment.data.begin(), page.fragment.data.end());
+  if (page.fragment.has_more) return std::optional<Bytes>();
+  return std::optional(std::move(partial_histories.extract(request.name).mapped()));
 }
 
 }  // namespace rostrum

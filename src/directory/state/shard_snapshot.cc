@@ -1,6 +1,9 @@
 #include "directory/state/shard_snapshot.h"
 
 #include <functional>
+#include <string>
+#include <tuple>
+#include <type_traits>
 #include <utility>
 
 #include "base/checksum.h"
@@ -25,31 +28,46 @@ struct SnapshotHeader {
   LineageTable::RecipeMap recipes;
   std::vector<StreamDeletion> deletions;
   Duration age_check_time{};
-  RunTable::StreamMap runs;
+  RunTable::StreamMap runs;  // Only before release 0.5, which has rows instead.
   Catalog::Origins origins;
   std::optional<ClientMinTimestamps::Table> client_min_timestamps;
   ReclaimedNames::Header reclaimed_names;
   RecoveryTable::Header recovery;
-  RunTable::RunIdMap last_deleted_runs;
+  RunTable::RunIdMap last_deleted_runs;  // Like `runs`.
   Duration recovery_time{};
   Retention::ExemptionTimeMap exemption_times;
   ParkedVersions::Table parked_versions;
   CollectiveGroups::Table collective_groups;
+  PartialHistories partial_histories;
+  std::vector<ShardLogEntry> deferred_entries;
 };
 
-template <typename Row>
-uint64_t HashRow(Row row) {
+template <typename Id, typename Row>
+uint64_t HashRow(Id /*id*/, Row row) {
   if constexpr (requires { NameId{row.name}; }) row.name = NameId{};
   return MixBits(ComputeChecksum(Encode(row)));
+}
+
+// Unlike an id, a key is equal on all replicas.
+template <typename Row>
+uint64_t HashRow(const std::string& key, const Row& row) {
+  return MixBits(ComputeChecksum(Encode(std::tie(key, row))));
+}
+
+template <typename Id>
+Status MakeRowError(const Id& id) {
+  if constexpr (std::is_enum_v<Id>) {
+    return MakeRowError(ToInteger(id));
+  } else {
+    return MakeError(ErrorCode::kCorruption, "row {} of the directory snapshot is inconsistent",
+                     id);
+  }
 }
 
 template <typename Id, typename Row>
 Status DecodeRows(Decoder& decoder, auto restore_row) {
   while (const auto id = decoder.ReadValue<std::optional<Id>>()) {
-    if (!restore_row(*id, decoder.ReadValue<Row>())) {
-      return MakeError(ErrorCode::kCorruption, "row {} of the directory snapshot is inconsistent",
-                       ToInteger(*id));
-    }
+    if (!restore_row(*id, decoder.ReadValue<Row>())) return MakeRowError(*id);
   }
   return decoder.Finish();
 }
@@ -68,16 +86,18 @@ ShardSnapshotSource::ShardSnapshotSource(const ShardState& state, uint64_t* chec
                                              state.lineage_.recipes(),
                                              state.catalog_.ListDeletions(),
                                              state.retention_.age_check_time(),
-                                             state.runs_.streams(),
+                                             {},
                                              state.catalog_.origins(),
                                              state.puts_.client_min_timestamps().table(),
                                              state.catalog_.reclaimed_names().header(),
                                              state.recovery_.header(),
-                                             state.runs_.last_deleted_runs(),
+                                             {},
                                              state.recovery_time_,
                                              state.retention_.exemption_times(),
                                              state.parked_.table(),
-                                             state.collective_groups_.table()}))),
+                                             state.collective_groups_.table(),
+                                             state.partial_histories_,
+                                             state.deferred_entries_}))),
       outputs_(state.lineage_.outputs()),
       pins_(state.lineage_.pins()),
       names_(state.catalog_.names()),
@@ -85,6 +105,9 @@ ShardSnapshotSource::ShardSnapshotSource(const ShardState& state, uint64_t* chec
       puts_(state.puts_.rows()),
       drops_(state.claims_.drops()),
       reclaimed_names_(state.catalog_.reclaimed_names().rows().blocks()),
+      stream_runs_(state.runs_.streams_),
+      deleted_runs_(state.runs_.last_deleted_runs_),
+      derived_streams_(state.runs_.derived_streams_.blocks()),
       end_part_(Encode(SnapshotPartKind::kEnd)),
       checksum_(checksum) {
   if (checksum_ != nullptr) *checksum_ = ComputeChecksum(part_);
@@ -104,7 +127,7 @@ bool ShardSnapshotSource::EncodeRows(SnapshotPartKind kind, Cursor& cursor) {
     if (row != nullptr) {
       encoder.Write(std::optional(id));
       encoder.Write(*row);
-      if (checksum_ != nullptr) *checksum_ += HashRow(*row);
+      if (checksum_ != nullptr) *checksum_ += HashRow(id, *row);
     }
     if (row == nullptr || part_.size() >= kTargetPartBytes) {
       encoder.Write(false);
@@ -119,10 +142,12 @@ bool ShardSnapshotSource::PrepareNextPart() {
   using enum SnapshotPartKind;
   if (is_part_complete_) return true;
   // The health of a restored version depends on its lineage and its pins.
-  const bool has_rows = EncodeRows(kOutputs, outputs_) || EncodeRows(kPins, pins_) ||
-                        EncodeRows(kNames, names_) || EncodeRows(kVersions, versions_) ||
-                        EncodeRows(kPuts, puts_) || EncodeRows(kDrops, drops_) ||
-                        EncodeRows(kReclaimedNames, reclaimed_names_);
+  const bool has_rows =
+      EncodeRows(kStreamRuns, stream_runs_) || EncodeRows(kDeletedRuns, deleted_runs_) ||
+      EncodeRows(kOutputs, outputs_) || EncodeRows(kPins, pins_) || EncodeRows(kNames, names_) ||
+      EncodeRows(kVersions, versions_) || EncodeRows(kPuts, puts_) || EncodeRows(kDrops, drops_) ||
+      EncodeRows(kReclaimedNames, reclaimed_names_) ||
+      EncodeRows(kDerivedStreams, derived_streams_);
   return is_part_complete_ || !has_rows;
 }
 
@@ -162,6 +187,17 @@ Status ShardRestorer::RestorePart(ByteView part, ShardState& state) {
       return DecodeRows<DeltaCodedMap::BlockId, DeltaCodedMap::Block>(
           decoder,
           std::bind_front(&ReclaimedNames::RestoreBlock, &state.catalog_.reclaimed_names()));
+    case SnapshotPartKind::kStreamRuns:
+      return DecodeRows<std::string, StreamRuns>(
+          decoder, std::bind_front(&RunTable::RestoreStream, &state.runs_));
+    case SnapshotPartKind::kDeletedRuns:
+      return DecodeRows<std::string, RunId>(decoder, [&](const std::string& stream, RunId run) {
+        state.runs_.RecordDeletedRun(stream, run);
+        return true;
+      });
+    case SnapshotPartKind::kDerivedStreams:
+      return DecodeRows<DeltaCodedMap::BlockId, DeltaCodedMap::Block>(
+          decoder, std::bind_front(&DeltaCodedMap::RestoreBlock, &state.runs_.derived_streams_));
     case SnapshotPartKind::kEnd:
       state.catalog_.FinishRestore();
       // The refresh finds the surplus replicas that the snapshot's source had not dropped yet.
@@ -194,7 +230,12 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
   state.catalog_.RestoreDeletions(header.deletions);
   state.retention_.RestoreAgeCheckTime(header.age_check_time);
   state.retention_.RestoreExemptionTimes(std::move(header.exemption_times));
-  state.runs_.RestoreStreams(std::move(header.runs), std::move(header.last_deleted_runs));
+  for (; !header.runs.empty(); header.runs.erase(header.runs.begin()))
+    state.runs_.RestoreStream(header.runs.begin()->first, std::move(header.runs.begin()->second));
+  for (const auto& [stream, run] : header.last_deleted_runs)
+    state.runs_.RecordDeletedRun(stream, run);
+  state.partial_histories_ = std::move(header.partial_histories);
+  state.deferred_entries_ = std::move(header.deferred_entries);
   state.parked_.RestoreTable(std::move(header.parked_versions));
   state.collective_groups_.RestoreTable(std::move(header.collective_groups));
   state.catalog_.RestoreOrigins(header.origins);

@@ -19,7 +19,10 @@ enum class SnapshotPartKind : uint8_t {
   kEnd,
   kOutputs,
   kPins,
-  kReclaimedNames
+  kReclaimedNames,
+  kStreamRuns,
+  kDeletedRuns,
+  kDerivedStreams
 };
 
 // Commands may apply while it is read. The state must outlive it.
@@ -46,6 +49,9 @@ class ShardSnapshotSource : public raft::SnapshotSource {
   PutHistory::Queue::Cursor puts_;
   ClaimTable::DropTable::Cursor drops_;
   DeltaCodedMap::BlockTable::Cursor reclaimed_names_;
+  SnapshotMap<StreamRuns>::Cursor stream_runs_;
+  SnapshotMap<RunId>::Cursor deleted_runs_;
+  DeltaCodedMap::BlockTable::Cursor derived_streams_;
   std::optional<Bytes> end_part_;
   uint64_t* checksum_;
 };

@@ -89,6 +89,30 @@ uint64_t GetExemptBytes(const Catalog& catalog, const ClusterMap& map,
 }  // namespace
 
 Bytes ShardState::ApplyEntry(const ShardLogEntry& entry) {
+  if (MustDeferEntry(entry)) {
+    effects_.Clear();
+    deferred_entries_.push_back(entry);
+    return {};
+  }
+  ApplyDeferredEntries(entry.rules);
+  return ApplyEntryNow(entry);
+}
+
+bool ShardState::MustDeferEntry(const ShardLogEntry& entry) const {
+  if (!deferred_entries_.empty()) return entry.rules <= ShardRules::kRelease2;
+  // Outside the reserve of HasMemoryFor, both estimates admit every request.
+  return entry.rules == ShardRules::kRelease2 && !runs_.streams().empty() &&
+         GetMemoryBytes() >= memory_budget_bytes_ - memory_budget_bytes_ / 16;
+}
+
+void ShardState::ApplyDeferredEntries(ShardRules next_rules) {
+  if (deferred_entries_.empty()) return;
+  runs_.UseRelease2Sizes(next_rules >= ShardRules::kRelease5);
+  for (const ShardLogEntry& entry : std::exchange(deferred_entries_, {})) ApplyEntryNow(entry);
+  runs_.UseRelease2Sizes(false);
+}
+
+Bytes ShardState::ApplyEntryNow(const ShardLogEntry& entry) {
   effects_.Clear();
   rules_ = entry.rules;
   // Every entry has its own time, so that a ShardClock separates earlier commits from later ones.
@@ -442,6 +466,18 @@ Result<EmptyReply> ShardState::Apply(const RestoreNameRequest& request) {
         "before the import",
         request.name);
   }
+  if (request.history_page) {
+    const Result<std::optional<Bytes>> history =
+        RestoreHistoryPage(catalog_, map_, request, partial_histories_);
+    ROSTRUM_RETURN_IF_ERROR(history);
+    if (!*history) return EmptyReply{};
+    return RestoreName({request.shard, request.name, request.expected_version,
+                        request.latest_version, **history, request.call_epoch});
+  }
+  return RestoreName(request);
+}
+
+Result<EmptyReply> ShardState::RestoreName(const RestoreNameRequest& request) {
   const Result<NameId> name = RestoreNameState(catalog_, map_, request, rules_);
   ROSTRUM_RETURN_IF_ERROR(name);
   // An archive of release 0.1 has no origins, but the name's next put needs a new one.
@@ -593,6 +629,9 @@ Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
     const bool releases_versions = !exempts_versions && retention_.EndExemption(stream);
     if (WasStreamDeleted(map_, command.epoch, stream, entry)) {
       runs_.DeleteStream(stream);
+      std::erase_if(partial_histories_, [&stream = stream](const auto& history) {
+        return GetStreamName(history.first) == stream;
+      });
       collective_groups_.DeleteStream(stream);
       if (catalog_.DeleteNames(stream, command.epoch)) puts_.ShareMinTimestamps();
     } else if (is_new || releases_versions ||

@@ -7,6 +7,7 @@
 
 #include "directory/lineage/state/lineage_machine.h"
 #include "directory/state/collective_groups.h"
+#include "directory/state/name_state.h"
 #include "directory/state/parked_versions.h"
 #include "directory/state/put_history.h"
 #include "directory/state/recovery_table.h"
@@ -23,8 +24,14 @@ class ShardState {
   ShardState(const ShardState&) = delete;
   ShardState& operator=(const ShardState&) = delete;
 
-  // Returns the encoded Result<Command::Reply>.
+  // Returns the encoded Result<Command::Reply>, or nothing if it defers the entry.
   Bytes ApplyEntry(const ShardLogEntry& entry);
+  // Releases 0.3 and 0.4 replayed the entries of 0.2 with larger memory estimates, and so refused
+  // other puts in a full shard. Only the first later entry shows whether one of them has continued
+  // this log, so the entries from the first such decision wait for it.
+  const std::vector<ShardLogEntry>& deferred_entries() const { return deferred_entries_; }
+  // `next_rules` are those of the entry that follows them.
+  void ApplyDeferredEntries(ShardRules next_rules);
   // Call it between entries while `replicas().HasStaleHealth()`, when the counters are inexact. The
   // result of no entry depends on it.
   void RefreshHealth();
@@ -64,6 +71,9 @@ class ShardState {
  private:
   friend class ShardSnapshotSource;
   friend class ShardRestorer;
+
+  bool MustDeferEntry(const ShardLogEntry& entry) const;
+  Bytes ApplyEntryNow(const ShardLogEntry& entry);
 
   Result<CommitReply> Apply(const CommitRequest& request);
   Result<EmptyReply> Apply(const AckRequest& request);
@@ -107,6 +117,7 @@ class ShardState {
   Status CheckAdmission(const CommitRequest& request) const;
   bool HasMemoryFor(std::string_view name, uint64_t exempt_bytes = 0) const;
   bool HasMemoryForRestore(std::string_view name) const;
+  Result<EmptyReply> RestoreName(const RestoreNameRequest& request);
   void ForgetRolledBackSteps(const CommitRequest& request, NameId name);
   CommitReply MakeCommitReply(VersionId id) const;
   CommitReply PublishVersion(const CommitRequest& request, NameId name,
@@ -125,6 +136,8 @@ class ShardState {
   uint64_t memory_budget_bytes_ = 0;
   std::optional<Duration> phase_change_time_;
   Duration recovery_time_{};
+  std::vector<ShardLogEntry> deferred_entries_;
+  PartialHistories partial_histories_;
   Catalog catalog_;
   PutHistory puts_{catalog_, rules_};
   RecoveryTable recovery_{map_};

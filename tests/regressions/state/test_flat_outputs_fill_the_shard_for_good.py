@@ -1,12 +1,4 @@
-"""A shard without a live version refuses every put, because retired outputs are not reclaimed.
-
-Trigger: outputs that have an `event.sequence`, and a name without a slash, such as "result_17".
-There is no fault.
-
-Cause: RunTable::CountCommit (src/directory/runs/state/run_table.cc) sets StreamRuns::is_derived,
-which adds an entry of 1.1 KB for the put's stream. A name without a slash is a stream of its own,
-and Catalog::ReclaimName does not remove the entry.
-"""
+"""Retired outputs take only a few bytes of their shard, although each is a stream of its own."""
 
 import pytest
 
@@ -32,7 +24,6 @@ def put_and_retire_outputs(start_cluster, separator):
         client.retire(name, 1)
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.tmpfs
 def test_retired_outputs_leave_capacity_for_puts(start_cluster):
     put_and_retire_outputs(start_cluster, "_")

@@ -1,12 +1,4 @@
-"""An import into a stream with other settings exits with 0, and retires the archive's versions.
-
-Trigger: no fault. The exported stream was never declared, so it keeps everything. In the new space,
-the stream has been created with a retention condition before the import.
-
-Cause: `StreamRestorer::CheckSettings` and `DeclareStream` (src/archive/stream_restore.cc) compare
-and suspend the target's settings only if `stream.HasSettings()`. The import prints "Copied 10
-versions", while `keep_last` has retired nine of them.
-"""
+"""An import never succeeds in a stream whose settings retire the archive's versions."""
 
 import pytest
 
@@ -28,7 +20,6 @@ def check_import_is_whole_or_refused(start_cluster, is_declared):
     assert result.returncode != 0 or len(versions) == VERSION_COUNT, (result.stdout, versions)
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.tmpfs
 def test_import_of_an_undeclared_stream_is_whole_or_refused(start_cluster):
     check_import_is_whole_or_refused(start_cluster, is_declared=False)

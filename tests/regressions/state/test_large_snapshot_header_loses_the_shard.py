@@ -1,77 +1,32 @@
-"""After a clean `down`, every voter deletes its intact snapshot, and the shard's names are lost.
+"""A snapshot part of several fragments reaches a checkpoint and a new voter, and is read again.
 
-Trigger: a consumer puts its outputs with `event.sequence`, to names whose first component differs
-for each item, such as "KEY/out" or a name without a slash. The names here are long only to shorten
-the test. The shard uses under half of its memory budget, and `status` is clean.
-
-Cause: RunTable::CountCommit adds a StreamRuns entry for each such stream, which no retirement
-removes. ShardSnapshotSource (src/directory/state/shard_snapshot.cc) encodes all entries into one
-snapshot part, at about 92 bytes plus the name each.
-- Above 64 MiB, TcpRpc::RouteMessage refuses the SnapshotPartRequest, so no voter can be replaced.
-- Above 256 MiB, SnapshotFile::ReadRange calls the record corrupt, although AppendPart has written
-  it. SnapshotManager::ReadPartToRestore then erases the snapshot and the log, on every voter.
+The unit tests of `raft` cover parts above the size of a frame, and above 256 MiB.
 """
 
 import pytest
 
-from harness import capture_error
-from large_spaces import fill_log_until_new_snapshots, put_names, receive_event_sequence
+from large_spaces import fill_log_until_new_snapshots
+from restarts import start_nodes, stop_space
+
+# The header of a shard's snapshot has the groups of every stream, 1.3 MB in all.
+GROUPS = [f"{index:064d}" for index in range(64)]
+STREAM_COUNT = 160
 
 
-def format_stream_per_item(index):
-    return f"{index:01020d}/out"
-
-
-def format_name_in_one_stream(index):
-    return f"out/{index:01020d}"
-
-
-def start_space_with_outputs(start_cluster, format_name, output_count):
-    cluster = start_cluster(3, ram="128MB", disk="2GB", shards=1)
-    client = cluster.connect()
-    client.create_stream("model", durability="disk")
-    client.put("model/weights", b"weights")
-    put_names(cluster, format_name, output_count, sequence=receive_event_sequence(client))
+@pytest.mark.tmpfs
+def test_shard_with_a_large_snapshot_header_keeps_its_versions(start_cluster):
+    cluster = start_cluster(3, shards=1)
+    client = cluster.connect("n0")
+    for index in range(STREAM_COUNT):
+        client.create_stream(f"stream{index}", until_consumed=GROUPS)
+    client.put("stream0/0", b"weights")
     fill_log_until_new_snapshots(cluster, client)
-    cluster.wait_for_complete_status(lambda status: not status["problems"])
-    return cluster
+    assert "Saved" in cluster.run_cli("checkpoint", cluster.directory / "checkpoint").stdout
 
-
-def check_resume_keeps_versions(start_cluster, format_name):
-    cluster = start_space_with_outputs(start_cluster, format_name, output_count=245_000)
-    cluster.run_cli("down")
-    for node in cluster.nodes:
-        node.wait_for_exit()
-    for node in cluster.nodes:
-        node.start(wait=False)
-
-    error = capture_error(cluster.connect().get, "model/weights", timeout=90)
-    discards = [
-        line
-        for node in cluster.nodes
-        for line in node.read_log().splitlines()
-        if "discards" in line
-    ]
-    assert error is None, (
-        f"an acknowledged version is unreadable after a resume: {error} {discards}"
-    )
-
-
-def check_replaced_voter_catches_up(start_cluster, format_name):
-    cluster = start_space_with_outputs(start_cluster, format_name, output_count=65_000)
     cluster.nodes[2].restart(disk="empty")
     cluster.wait_for_complete_status(
-        lambda status: status["survivable_failures"] == 1 and not status["problems"],
-        timeout=45,
-        description="the space to survive a failure again",
+        lambda status: status["survivable_failures"] == 1 and not status["problems"]
     )
-
-
-@pytest.mark.xfail(strict=False)
-def test_resume_keeps_acknowledged_versions(start_cluster):
-    check_resume_keeps_versions(start_cluster, format_stream_per_item)
-
-
-@pytest.mark.xfail(strict=False)
-def test_replaced_voter_catches_up(start_cluster):
-    check_replaced_voter_catches_up(start_cluster, format_stream_per_item)
+    stop_space(cluster)
+    start_nodes(cluster.nodes)
+    assert cluster.connect("n2").get("stream0/0").data == b"weights"

@@ -1,13 +1,4 @@
-"""A space with shards that are a third full is restored with all shards above their budget.
-
-Trigger: no fault. Outputs that were put with `event.sequence` are in many undeclared streams, as
-with names such as "result-17" or "task17/result".
-
-Cause: in the source, only the shard of such a name has a `StreamRuns` entry of about 1.1 kB for its
-stream, with `is_derived`. `StreamRestorer::RestoreRunHistory` (src/archive/stream_restore.cc)
-sends that flag to every shard, and `RunTable::Apply(RestoreRunsRequest)` adds the entry without a
-check of the budget. So this memory is multiplied by the number of shards.
-"""
+"""Outputs in many undeclared streams take no more shard memory after a restore than before."""
 
 import pytest
 
@@ -42,7 +33,6 @@ def check_put_after_restore(cluster, directory, result_prefix):
         assert capture_error(space.connect().put, "task/next", b"input", timeout=5) is None
 
 
-@pytest.mark.xfail(strict=False)
 def test_restored_space_accepts_puts(start_cluster):
     cluster = start_cluster(3, **SETTINGS)
     check_put_after_restore(cluster, cluster.directory / "restored", result_prefix="result-")

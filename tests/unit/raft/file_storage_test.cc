@@ -184,5 +184,15 @@ TEST_F(FileStorageTest, RefusesAnotherFormatVersion) {
   EXPECT_EQ(*ReadFile(GetPath("log-1"), kMiB), contents);
 }
 
+TEST_F(FileStorageTest, ReadsASnapshotPartOfAnySize) {
+  const LogPosition position = WriteEntry({}, 1);
+  const std::vector<Bytes> parts(1, Bytes(257 * kMiB));
+  WriteSnapshot(position, parts);
+  EXPECT_EQ(ReopenStorage().snapshot.position, position);
+  const Result<Bytes> part = RunTask(storage_->ReadSnapshotPart(kGroup, position.index, 0));
+  ASSERT_TRUE(part.ok()) << part.status().message();
+  EXPECT_EQ(part->size(), parts[0].size());
+}
+
 }  // namespace
 }  // namespace rostrum::raft

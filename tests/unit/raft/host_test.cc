@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "net/frame.h"
 #include "support/raft_cluster.h"
 
 namespace rostrum::raft {
@@ -55,6 +56,11 @@ class HostFixture : public testing::Test {
     for (const NodeId node : cluster_.placement()) {
       EXPECT_EQ(cluster_.GetProcess(node).state_machine.values(), values_) << ToInteger(node);
     }
+  }
+
+  void SetSnapshotsCorrupt(uint64_t first, uint64_t last, bool is_corrupt) {
+    for (const NodeId node : MakeNodes(first, last))
+      cluster_.GetDisk(node).groups[RaftCluster::kGroup].is_snapshot_corrupt = is_corrupt;
   }
 
   void StartNodes(uint64_t first, uint64_t last) {
@@ -353,6 +359,53 @@ TEST_P(HostTest, ReadErrorsDuringAColdStartEraseNoLog) {
   }
   EXPECT_FALSE(WaitForLeader(seconds(30)));
   SetWriteError(1, 5, ErrorCode::kOk);
+  ExpectValuesOnEveryVoter();
+}
+
+TEST_P(HostTest, CorruptSnapshotsAtAColdStartEraseNoLog) {
+  CommitValues(200);
+  CrashNodes(1, 5);
+  SetSnapshotsCorrupt(1, 5, true);
+  StartNodes(1, 5);
+  EXPECT_FALSE(WaitForLeader(seconds(30)));
+  CrashNodes(1, 5);
+  SetSnapshotsCorrupt(1, 5, false);
+  StartNodes(1, 5);
+  ExpectValuesOnEveryVoter();
+}
+
+TEST_P(HostTest, RebootstrapIgnoresALongerLogWithACorruptSnapshot) {
+  CommitValues(200);
+  loop_.RunFor(seconds(1));
+  const std::vector<uint64_t> surviving_values = values_;
+  CrashNodes(1, 1);
+  ASSERT_TRUE(WaitForLeader(seconds(5)));
+  CommitValues(1);
+  CrashNodes(2, 5);
+  SetSnapshotsCorrupt(2, 2, true);
+  StartNodes(1, 2);
+  loop_.RunFor(seconds(1));
+  EXPECT_EQ(cluster_.GetProcess(NodeId{2}).host->SummarizeMembers().at(RaftCluster::kGroup).last,
+            LogPosition{});
+  values_ = surviving_values;
+  cluster_.Rebootstrap(MakeNodes(1, 2), values_.emplace_back(7));
+  ExpectValuesOnEveryVoter();
+}
+
+TEST_P(HostTest, NewVoterReceivesASnapshotPartThatExceedsAFrame) {
+  cluster_.GetProcess(NodeId{1}).state_machine.set_snapshot_padding(kMaxFramePayloadBytes + 1);
+  CommitValues(200);
+  loop_.RunFor(seconds(1));
+  cluster_.StartNode(NodeId{6});
+  cluster_.SetPlacement(MakeNodes(1, 6));
+  ASSERT_TRUE(cluster_.WaitForConvergence(seconds(30)));
+  EXPECT_GT(cluster_.GetProcess(NodeId{6}).state_machine.restored_part_count(), 0);
+  ExpectValuesOnEveryVoter();
+}
+
+TEST_P(HostTest, RefusesACommandThatCannotBeReplicated) {
+  EXPECT_EQ(loop_.RunTask(GetLeader().Propose(Bytes(kMaxCommandBytes + 1))).code(),
+            ErrorCode::kInvalidArgument);
   ExpectValuesOnEveryVoter();
 }
 

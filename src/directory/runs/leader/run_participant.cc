@@ -40,7 +40,7 @@ Task<Result<SyncRunRecordReply>> RunParticipant::SyncRecord(SyncRunRecordRequest
   SyncRunRecordReply reply{
       .log_time = context_.state().time(),
       .has_versions = context_.state().catalog().CountVersions(request.stream) > 0,
-      .is_derived = runs.is_derived,
+      .is_derived = table.IsStreamDerived(request.stream),
       .last_deleted_run = table.GetLastDeletedRun(request.stream),
       .name_statistics = runs.name_statistics};
   if (runs.record.revision > request.record.revision) reply.newer_record = runs.record;

@@ -15,22 +15,13 @@ constexpr uint64_t kTreeNodeBytes = 64;
 constexpr uint64_t kStreamRunsBytes = 984;
 constexpr uint64_t kStartedRunBytes = 56;
 constexpr uint64_t kRollbackBytes = 80;
+constexpr uint64_t kRelease2StreamRunsBytes = 680;
+constexpr uint64_t kRelease2RollbackBytes = 72;
+constexpr uint64_t kStringBytes = 32;
 constexpr uint64_t kPendingStepBudgetDivisor = 16;
 
 uint64_t EstimateEntryMemory(std::string_view stream) {
-  return kTreeNodeBytes + sizeof(std::string) + stream.size();
-}
-
-uint64_t EstimateMemory(const RunTable::StreamMap::value_type& entry) {
-  const auto& [stream, runs] = entry;
-  const uint64_t rollback_bytes = kRollbackBytes + 2 * EstimateEntryMemory(stream) +
-                                  runs.record.rollback.log_times.size() * sizeof(Duration);
-  return EstimateEntryMemory(stream) + kStreamRunsBytes + runs.runs.size() * kStartedRunBytes +
-         runs.rollbacks.size() * rollback_bytes +
-         (runs.pending_steps.size() + runs.incomplete_steps.size() +
-          runs.name_statistics.completion_counts.size() + runs.name_statistics.late_counts.size()) *
-             kTreeNodeBytes +
-         runs.complete_steps.size() * sizeof(int64_t);
+  return kTreeNodeBytes + kStringBytes + stream.size();
 }
 
 bool IsDerived(const CommitRequest& request) { return request.sequence_source.id != 0; }
@@ -70,48 +61,78 @@ void AppendCompleteSteps(const std::vector<int64_t>& steps, std::vector<int64_t>
 
 }  // namespace
 
+uint64_t RunTable::EstimateMemory(std::string_view stream, const StreamRuns& runs) const {
+  const uint64_t rollback_bytes = (uses_release2_sizes_ ? kRelease2RollbackBytes : kRollbackBytes) +
+                                  2 * EstimateEntryMemory(stream) +
+                                  runs.record.rollback.log_times.size() * sizeof(Duration);
+  return EstimateEntryMemory(stream) +
+         (uses_release2_sizes_ ? kRelease2StreamRunsBytes : kStreamRunsBytes) +
+         runs.runs.size() * kStartedRunBytes + runs.rollbacks.size() * rollback_bytes +
+         (runs.pending_steps.size() + runs.incomplete_steps.size() +
+          runs.name_statistics.completion_counts.size() + runs.name_statistics.late_counts.size()) *
+             kTreeNodeBytes +
+         runs.complete_steps.size() * sizeof(int64_t);
+}
+
+void RunTable::UseRelease2Sizes(bool uses_release2_sizes) {
+  for (const auto& [stream, runs] : streams()) memory_bytes_ -= EstimateMemory(stream, runs);
+  uses_release2_sizes_ = uses_release2_sizes;
+  for (const auto& [stream, runs] : streams()) memory_bytes_ += EstimateMemory(stream, runs);
+}
+
 template <typename Function>
 void RunTable::UpdateStream(std::string_view stream, Function update) {
-  auto entry = streams_.find(stream);
-  if (entry == streams_.end()) {
-    entry = streams_.emplace(stream, StreamRuns()).first;
-  } else {
-    memory_bytes_ -= EstimateMemory(*entry);
-  }
-  update(entry->second);
-  memory_bytes_ += EstimateMemory(*entry);
+  const size_t stream_count = streams().size();
+  StreamRuns& runs = streams_.GetMutableRow(stream);
+  if (streams().size() == stream_count) memory_bytes_ -= EstimateMemory(stream, runs);
+  update(runs);
+  memory_bytes_ += EstimateMemory(stream, runs);
 }
 
 void RunTable::DeleteStream(const std::string& stream) {
-  const auto entry = streams_.find(stream);
-  if (entry == streams_.end()) return;
-  RecordDeletedRun(stream, entry->second.record.run.id);
-  memory_bytes_ -= EstimateMemory(*entry);
-  streams_.erase(entry);
+  derived_streams_.EraseKey(stream);
+  const StreamRuns* runs = streams_.FindRow(stream);
+  if (runs == nullptr) return;
+  RecordDeletedRun(stream, runs->record.run.id);
+  memory_bytes_ -= EstimateMemory(stream, *runs);
+  streams_.EraseRow(stream);
 }
 
 void RunTable::RecordDeletedRun(const std::string& stream, RunId run) {
-  if (run > GetLastDeletedRun(stream) && last_deleted_runs_.insert_or_assign(stream, run).second)
+  if (run > GetLastDeletedRun(stream) &&
+      std::exchange(last_deleted_runs_.GetMutableRow(stream), run) == 0) {
     memory_bytes_ += EstimateEntryMemory(stream);
+  }
 }
 
-void RunTable::RestoreStreams(StreamMap streams, RunIdMap last_deleted_runs) {
-  streams_ = std::move(streams);
-  last_deleted_runs_ = std::move(last_deleted_runs);
-  memory_bytes_ = 0;
-  for (const auto& entry : streams_) memory_bytes_ += EstimateMemory(entry);
-  for (const auto& [stream, run] : last_deleted_runs_) memory_bytes_ += EstimateEntryMemory(stream);
+bool RunTable::RestoreStream(const std::string& stream, StreamRuns runs) {
+  if (streams().contains(stream)) return false;
+  UpdateStream(stream, [&](StreamRuns& row) { row = std::move(runs); });
+  return true;
 }
 
 RunId RunTable::GetLastDeletedRun(std::string_view stream) const {
-  const auto entry = last_deleted_runs_.find(stream);
-  return entry == last_deleted_runs_.end() ? 0 : entry->second;
+  const RunId* run = last_deleted_runs_.FindRow(stream);
+  return run == nullptr ? 0 : *run;
 }
 
 const StreamRuns& RunTable::GetStream(std::string_view name) const {
   static const StreamRuns kNoRuns;
-  const auto entry = streams_.find(GetStreamName(name));
-  return entry == streams_.end() ? kNoRuns : entry->second;
+  const StreamRuns* runs = streams_.FindRow(GetStreamName(name));
+  return runs == nullptr ? kNoRuns : *runs;
+}
+
+bool RunTable::IsStreamDerived(std::string_view stream) const {
+  return GetStream(stream).is_derived || derived_streams_.FindValue(stream);
+}
+
+void RunTable::MarkStreamDerived(std::string_view stream) {
+  if (IsStreamDerived(stream)) return;
+  if (rules_ >= ShardRules::kRelease5) {
+    derived_streams_.InsertEntry({.key = std::string(stream)});
+  } else {
+    UpdateStream(stream, [](StreamRuns& runs) { runs.is_derived = true; });
+  }
 }
 
 Status RunTable::CheckNotDeleted(const std::string& stream, Epoch call_epoch) const {
@@ -267,6 +288,10 @@ Result<EmptyReply> RunTable::Apply(const RestoreRunsRequest& request) {
       if (request.import_state == ImportState::kUnfinished) runs.import_renewal_time = time_;
     });
   }
+  if (const std::optional<RunHistory>& history = request.history) {
+    if (history->is_derived) MarkStreamDerived(request.stream);
+    if (rules_ >= ShardRules::kRelease5 && !history->NeedsEveryShard()) return EmptyReply{};
+  }
   UpdateStream(request.stream, [&](StreamRuns& runs) { RestoreRuns(request, runs); });
   return EmptyReply{};
 }
@@ -280,7 +305,6 @@ void RunTable::RestoreRuns(const RestoreRunsRequest& request, StreamRuns& runs) 
       runs.runs.push_back({run, time_});
   }
   const std::optional<RunHistory>& history = request.history;
-  runs.is_derived |= history && history->is_derived;
   if (history && history->has_steps_before_recovery && !runs.imported_recovery_time)
     runs.imported_recovery_time = time_;
   if (!history || history->record.revision <= runs.record.revision) return;
@@ -427,8 +451,7 @@ Status RunTable::CheckPendingStepLimit(const CommitRequest& request,
 
 void RunTable::CountCommit(const CommitRequest& request, VersionId id) {
   const std::string_view stream = GetStreamName(request.object.name);
-  if (IsDerived(request) && !GetStream(stream).is_derived)
-    UpdateStream(stream, [](StreamRuns& runs) { runs.is_derived = true; });
+  if (IsDerived(request)) MarkStreamDerived(stream);
   const VersionRow& row = catalog_.GetVersion(id);
   const RunRecord& record = GetStream(stream).record;
   if (record.revision == 0 || row.step_state == StepState::kAbsent) return;

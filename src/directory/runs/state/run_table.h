@@ -11,7 +11,9 @@
 
 #include "directory/runs/state/run_commands.h"
 #include "directory/state/catalog.h"
+#include "directory/state/delta_coded_map.h"
 #include "directory/state/shard_commands.h"
+#include "directory/state/snapshot_map.h"
 #include "directory/subscription/event_source.h"
 #include "protocol/cluster_map.h"
 #include "protocol/directory_messages.h"
@@ -34,7 +36,7 @@ struct StreamRuns {
   PendingSteps pending_steps;
   std::set<int64_t> incomplete_steps;  // Below the newest complete step, and with live versions.
   Duration record_time{};              // The log time at which `record` took effect.
-  bool is_derived = false;             // A version has had the sequence of an event.
+  bool is_derived = false;             // Only before kRelease5. See RunTable::IsStreamDerived.
   // The current run's newest complete steps, in order. They judge the late put of a name beyond
   // `name_count`.
   std::vector<int64_t> complete_steps;
@@ -73,21 +75,27 @@ class RunTable {
   // A put that lags by more complete steps than this is refused.
   static constexpr size_t kMaxCompleteStepCount = 1024;
 
-  using StreamMap = std::map<std::string, StreamRuns, std::less<>>;
-  using RunIdMap = std::map<std::string, RunId, std::less<>>;
+  using StreamMap = SnapshotMap<StreamRuns>::Rows;
+  using RunIdMap = SnapshotMap<RunId>::Rows;
 
   RunTable(const ShardRules& rules, const Duration& time, const ClusterMap& map, Catalog& catalog)
       : rules_(rules), time_(time), map_(map), catalog_(catalog) {}
 
-  // Has the streams that have had a run, a rollback or the sequence of an event.
-  const StreamMap& streams() const { return streams_; }
+  // Has the streams that have had a run, a rollback or an import.
+  const StreamMap& streams() const { return streams_.rows(); }
+  // True if a version of `stream` on this shard has had the sequence of an event.
+  bool IsStreamDerived(std::string_view stream) const;
+  // Has those streams as keys, except for the ones with StreamRuns::is_derived.
+  const DeltaCodedMap& derived_streams() const { return derived_streams_; }
   // `name` is an object name, a pattern or a stream.
   const StreamRuns& GetStream(std::string_view name) const;
   // By stream, the highest id of a run that ended with a deletion.
-  const RunIdMap& last_deleted_runs() const { return last_deleted_runs_; }
+  const RunIdMap& last_deleted_runs() const { return last_deleted_runs_.rows(); }
   RunId GetLastDeletedRun(std::string_view stream) const;
   // An estimate that is equal on all replicas.
-  uint64_t memory_bytes() const { return memory_bytes_; }
+  uint64_t memory_bytes() const { return memory_bytes_ + derived_streams_.memory_bytes(); }
+  // Makes `memory_bytes` count as release 0.2 did. It visits every stream.
+  void UseRelease2Sizes(bool uses_release2_sizes);
 
   Result<EmptyReply> Apply(const DecideRunRecordCommand& command);
   Result<EmptyReply> Apply(const ApplyRunRecordCommand& command);
@@ -119,9 +127,15 @@ class RunTable {
   std::optional<int64_t> FindLowestPublishedStep(NameId name) const;
   StepCompleteness GetCompleteness(std::string_view name, int64_t step) const;
 
-  void RestoreStreams(StreamMap streams, RunIdMap last_deleted_runs);
+  // Returns false if the table has `stream` already.
+  bool RestoreStream(const std::string& stream, StreamRuns runs);
 
  private:
+  friend class ShardSnapshotSource;
+  friend class ShardRestorer;
+
+  uint64_t EstimateMemory(std::string_view stream, const StreamRuns& runs) const;
+  void MarkStreamDerived(std::string_view stream);
   // Every change of a stream goes through this, which keeps `memory_bytes_` up to date.
   template <typename Function>
   void UpdateStream(std::string_view stream, Function update);
@@ -145,8 +159,11 @@ class RunTable {
   const Duration& time_;
   const ClusterMap& map_;
   Catalog& catalog_;
-  StreamMap streams_;
-  RunIdMap last_deleted_runs_;
+  SnapshotMap<StreamRuns> streams_;
+  SnapshotMap<RunId> last_deleted_runs_;
+  // Compressed, because each output may be in a stream of its own.
+  DeltaCodedMap derived_streams_;
+  bool uses_release2_sizes_ = false;
   uint64_t memory_bytes_ = 0;
 };
 
