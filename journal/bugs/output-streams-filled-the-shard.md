@@ -5,7 +5,7 @@ term outlasted the election timeout. A restore multiplied that memory by the num
 
 **Cause.** The flag that makes `begin_run` refuse a stream of outputs was a field of `StreamRuns`, so each such stream had an entry, which every new leader visited three times. The restore sent the flag to every shard.
 
-**Fix.** These streams are the keys of a `DeltaCodedMap`, as reclaimed names are. The restore sends the flag to the shard of the stream's first name, because `begin_run` asks every shard.
+**Fix.** These streams are the keys of a `DeltaCodedMap`, as reclaimed names are. The restore sends the flag to the shard of the stream's first name, because `begin_run` asks every shard. A new leader converts the entries of earlier releases, 128 in each log entry.
 
 **Wrong guess.** Reading the flag from the name's own row works only for a name without a slash. For other streams, `begin_run` would have to visit every name.
 

@@ -43,6 +43,7 @@ struct ArchiveManifest {
   // Applies if `stream.options` has none. Release 0.2 did not store it.
   std::optional<uint32_t> space_tolerated_failures;
   bool has_unfinished_import = false;  // It may lack versions, runs, acknowledgements and settings.
+  Bytes collective_groups;             // See CollectiveGroups::ExportGroups.
 
   bool HasSettings() const { return is_declared && !stream.is_implicit; }
 };

@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "client/client_impl.h"
 #include "client/name_states.h"
+#include "directory/state/map_update.h"
 #include "directory/state/shard_reader.h"
 #include "directory/state/shard_snapshot.h"
 #include "protocol/admin_messages.h"
@@ -49,7 +50,9 @@ class CutCopier {
 
   Result<CutContents> CopyContents(StoredObjects& stored_objects, CutSink& sink,
                                    ArchiveProgress& progress) {
-    for (const ShardCut& shard : lease_.shards()) {
+    std::vector<ShardCut> shards(lease_.shards().begin(), lease_.shards().end());
+    std::ranges::stable_sort(shards, std::greater(), &ShardCut::epoch);  // See ApplyNewestStreams.
+    for (const ShardCut& shard : shards) {
       const auto state = std::make_unique<ShardState>();
       ROSTRUM_RETURN_IF_ERROR(ReadShardState(shard, *state));
       ROSTRUM_RETURN_IF_ERROR(sink.CheckShard(shard.shard, *state));
@@ -97,8 +100,22 @@ class CutCopier {
       }
       request.shard_request.first_index += fragments->size();
     }
-    while (state.IsSweeping()) state.ApplyEntry({state.time(), TickCommand()});
+    ApplyNewestStreams(state);
+    while (state.IsSweeping()) state.ApplyEntry({state.time(), TickCommand(), kCurrentShardRules});
     return {};
+  }
+
+  // A change of a stream returns once every shard has applied it. One that only some had applied at
+  // the cut is completed here, as the others would have completed it next.
+  void ApplyNewestStreams(ShardState& state) {
+    if (!newest_map_) newest_map_ = state.map();
+    if (state.map().streams == newest_map_->streams) return;
+    ClusterMap map = state.map();
+    map.epoch = newest_map_->epoch;
+    map.streams = newest_map_->streams;
+    map.forgotten_deletion_epoch = newest_map_->forgotten_deletion_epoch;
+    state.ApplyEntry({state.time(), MakeMapUpdate(state.map(), map, state.memory_budget_bytes()),
+                      kCurrentShardRules});
   }
 
   // Returns null for a stream that is not selected.
@@ -116,10 +133,6 @@ class CutCopier {
   }
 
   Status AddStreams(const ShardState& state) {
-    if (stream_table_.value_or(state.map().streams) != state.map().streams) {
-      return {ErrorCode::kRetired, "a stream was being changed at the time of the cut"};
-    }
-    stream_table_ = state.map().streams;
     generation_ = std::max(generation_, state.recovery().header().generation);
     tolerated_failures_ = state.map().tolerated_failures;
     for (const auto& [name, entry] : state.map().streams) {
@@ -136,6 +149,9 @@ class CutCopier {
          entry.Advance()) {
       if (ArchiveManifest* stream = OpenStream(entry.entry().key)) stream->runs.is_derived = true;
     }
+    for (auto& [name, groups] : state.collective_groups().ExportGroups()) {
+      if (ArchiveManifest* stream = OpenStream(name)) stream->collective_groups = std::move(groups);
+    }
     for (const auto& [name, runs] : state.runs().streams()) {
       ArchiveManifest* stream = OpenStream(name);
       if (stream == nullptr) continue;
@@ -151,21 +167,25 @@ class CutCopier {
 
   // True if a shard has been recovered since the latest deletion of `stream`.
   bool WasRecovered(const ArchiveManifest& stream) const {
-    const auto entry = stream_table_.value().find(stream.stream_name);
+    const auto entry = newest_map_.value().streams.find(stream.stream_name);
     const Epoch deletion_epoch =
-        entry == stream_table_.value().end() ? Epoch{} : entry->second.deletion_epoch;
+        entry == newest_map_.value().streams.end() ? Epoch{} : entry->second.deletion_epoch;
     return GetRecoveryGeneration(deletion_epoch) < generation_;
   }
 
   Status FinishStreams() {
     for (auto& [name, shards] : shard_runs_) {
+      ArchiveManifest& stream = contents_.streams.at(name);
       shards.resize(lease_.shards().size());
+      // An interrupted import may have sent the run record to only some shards.
+      const auto lacks_record = [](const StreamRuns& runs) { return runs.record.revision == 0; };
+      if (stream.has_unfinished_import && !std::ranges::all_of(shards, lacks_record))
+        std::erase_if(shards, lacks_record);
       std::optional<RunHistory> history = MergeRuns(shards);
       if (!history) {
         return MakeError(ErrorCode::kRetired,
                          "stream {:?} was being rolled back at the time of the cut", name);
       }
-      ArchiveManifest& stream = contents_.streams.at(name);
       history->is_derived |= stream.runs.is_derived;
       history->has_steps_before_recovery = stream.runs.has_steps_before_recovery;
       history->has_run_before_recovery = std::ranges::any_of(shards, [&](const StreamRuns& runs) {
@@ -188,7 +208,7 @@ class CutCopier {
   }
 
   Status AddNames(const ShardState& state, Duration cut_time) {
-    for (ListNameStatesRequest request{.pattern = "*"};;) {
+    for (ListNameStatesRequest request{.pattern = "*", .includes_history = true};;) {
       NameStatePage page = ShardReader(state).Read(request);
       if (page.has_more) request.start_after = page.names.back().name;
       for (NameState& name : page.names) {
@@ -307,7 +327,7 @@ class CutCopier {
   const std::set<std::string>& selected_streams_;
   const ArchiveOptions& options_;
   CutLease& lease_;
-  std::optional<decltype(ClusterMap::streams)> stream_table_;
+  std::optional<ClusterMap> newest_map_;
   std::map<std::string, std::vector<StreamRuns>> shard_runs_;
   RecoveryGeneration generation_{};  // The highest of the shards.
   // These have a version with a step from before the latest recovery of any group.

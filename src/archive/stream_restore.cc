@@ -14,6 +14,7 @@
 #include "client/client_impl.h"
 #include "client/name_states.h"
 #include "protocol/admin_messages.h"
+#include "protocol/name_restore_messages.h"
 #include "protocol/names.h"
 #include "protocol/space_directory.h"
 
@@ -156,6 +157,7 @@ class StreamRestorer {
 
   Status RestoreContents(std::span<const ArchiveManifest> streams) {
     const std::jthread renewal_thread = StartRenewals(streams);
+    ROSTRUM_RETURN_IF_ERROR(MarkShards(/*is_restoring=*/true));
     const std::map<PhaseKey, RunPhase> phases = PlanPhases(streams, max_regular_bytes_);
     for (const auto& [key, phase] : phases) {
       for (const NamePart& part : phase.parts) {
@@ -172,10 +174,19 @@ class StreamRestorer {
       }));
     }
     ROSTRUM_RETURN_IF_ERROR(RunForEachStream(streams, &StreamRestorer::FinishStream));
+    ROSTRUM_RETURN_IF_ERROR(MarkShards(/*is_restoring=*/false));
     return RunForEachStream(streams, &StreamRestorer::FinishImport);
   }
 
  private:
+  Status MarkShards(bool is_restoring) {
+    if (!options_.is_new_space) return {};
+    return RunUntilFirstError(map_.shards.size(), options_.thread_count, [&](size_t index) {
+      const session::MarkRestoreRequest request{{static_cast<RaftGroupId>(index), is_restoring}};
+      return NameStateAccess::GetImpl(client_).Call(request, options_.call).status();
+    });
+  }
+
   Status RunForEachStream(std::span<const ArchiveManifest> streams,
                           Status (StreamRestorer::*method)(const ArchiveManifest&)) {
     return RunUntilFirstError(streams.size(), options_.thread_count,
@@ -312,6 +323,12 @@ class StreamRestorer {
 
   Status FinishStream(const ArchiveManifest& stream) {
     ROSTRUM_RETURN_IF_ERROR(RestoreRunHistory(stream));
+    if (!stream.collective_groups.empty()) {
+      ROSTRUM_RETURN_IF_ERROR(SendRuns({.shard = map_.GetShard(stream.stream_name),
+                                        .stream = stream.stream_name,
+                                        .call_epoch = map_.epoch,
+                                        .collective_groups = stream.collective_groups}));
+    }
     if (stream.HasSettings()) {
       const StreamEntry& entry = stream.stream;
       const session::StreamRestoration restoration{

@@ -190,8 +190,12 @@ Status RestoreSpace(const SpaceDirectory& space, const std::filesystem::path& ch
   const Result<CheckpointSummary> summary =
       RestoreCheckpoint(*client, checkpoint, AttachToConsole(options, request_timeout));
   if (!summary.ok()) {
-    return MakeError(summary.code(), "{}\nRun `rostrum down --discard` before the next restore.",
-                     summary.status().message());
+    const bool is_shard_full =
+        summary.code() == ErrorCode::kBackpressure &&
+        summary.status().message().find("directory shard") != std::string::npos;
+    return MakeError(summary.code(), "{}\nRun `rostrum down --discard` before the next restore{}.",
+                     summary.status().message(),
+                     is_shard_full ? ", which needs more --shard-memory or --shards" : "");
   }
   ROSTRUM_RETURN_IF_ERROR(WriteAncestry(space, ExtendAncestry(checkpoint)));
   ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(space.path() / kUnfinishedRestoreFile));

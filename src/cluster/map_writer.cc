@@ -45,6 +45,11 @@ void CompleteMap(ClusterMap& map, const ClusterView& view) {
   }
 }
 
+std::optional<StreamEntry> FindStreamEntry(const ClusterMap& map, const std::string& stream) {
+  const auto entry = map.streams.find(stream);
+  return entry == map.streams.end() ? std::nullopt : std::optional(entry->second);
+}
+
 template <typename Outcomes>
 const Status* FindOutcome(const Outcomes& outcomes, PutId id) {
   const auto outcome = std::ranges::find(outcomes, id, &RequestOutcome::id);
@@ -118,6 +123,9 @@ Task<ControllerCommand> MapWriter::PrepareCommand(size_t batch_size) {
       node_count = next.nodes.size();
       co_await Sleep(rpc_.loop(), Duration());
     }
+    // A creation or deletion visits every stream.
+    constexpr size_t kMaxChangesPerStep = 64;
+    if ((index + 1) % kMaxChangesPerStep == 0) co_await Sleep(rpc_.loop(), Duration());
     PendingChange& pending = pending_[index];
     if (const Edit* edit = std::get_if<Edit>(&pending.change)) {
       pending.status = (*edit)(next);
@@ -145,16 +153,24 @@ void MapWriter::PrepareStreamChange(PendingChange& pending, ClusterMap& next,
   const bool has_later_change = state_.HasLaterChange(request.stream, request.known_change_count) ||
                                 std::ranges::find(new_outcomes, request.stream,
                                                   &RequestOutcome::stream) != new_outcomes.end();
-  decltype(next.streams) previous_streams;
-  if (has_later_change) previous_streams = next.streams;
-  pending.status = ChangeStream(next, request.stream, request.change, request.applied_epoch,
-                                request.exempts_earlier_versions);
   // A request without effect needs no retry, so hundreds of ranks can create one stream at once.
-  pending.is_superseded = has_later_change && next.streams != previous_streams;
-  if (pending.is_superseded) {
-    next.streams = std::move(previous_streams);
+  const std::optional<StreamEntry> previous_entry = FindStreamEntry(next, request.stream);
+  if (has_later_change && std::holds_alternative<session::StreamDeletion>(request.change)) {
+    // Only a deletion changes the entries of other streams too, so it is not tried.
+    pending.is_superseded = !previous_entry || previous_entry->deletion_epoch != next.epoch ||
+                            previous_entry->state != StreamState::kDeleted;
   } else {
+    pending.status = ChangeStream(next, request.stream, request.change, request.applied_epoch,
+                                  request.exempts_earlier_versions);
+    pending.is_superseded =
+        has_later_change && FindStreamEntry(next, request.stream) != previous_entry;
+  }
+  if (!pending.is_superseded) {
     new_outcomes.push_back({request.id, pending.status, request.stream});
+  } else if (previous_entry) {
+    next.streams[request.stream] = *previous_entry;
+  } else {
+    next.streams.erase(request.stream);
   }
 }
 

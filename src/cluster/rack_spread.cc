@@ -6,11 +6,16 @@
 
 namespace rostrum {
 
-RackSpread::RackList RackSpread::ListAvoidedRacks(const NodeList& holders) {
+bool RackSpread::IsActive() {
   const ClusterMap& map = view_.map();
-  if (map.failure_domain == FailureDomain::kRack) return {};
+  if (map.failure_domain == FailureDomain::kRack) return false;
   if (std::exchange(counted_epoch_, map.epoch) != map.epoch) rack_count_ = CountUsableRacks();
-  if (rack_count_ < 2) return {};
+  return rack_count_ >= 2;
+}
+
+RackSpread::RackList RackSpread::ListAvoidedRacks(const NodeList& holders) {
+  if (!IsActive()) return {};
+  const ClusterMap& map = view_.map();
   RackList racks;
   for (const NodeId holder : holders) {
     const NodeEntry* entry = map.FindNode(holder);

@@ -19,6 +19,8 @@ class RackSpread {
 
   explicit RackSpread(const ClusterView& view) : view_(view) {}
 
+  // False if no placement is preferred to another.
+  bool IsActive();
   // Returns the racks that the next replica should avoid, given the `holders` of the others.
   RackList ListAvoidedRacks(const NodeList& holders);
   bool IsOutsideRacks(NodeId node, const RackList& racks) const;

@@ -47,6 +47,7 @@ class DirectoryServiceImpl : public DirectoryService {
     AddRoute(&Shard::ReadState<ListNameStatesRequest>);
     AddRoute(&Shard::ProposeRequest<RestoreNameRequest>);
     AddRoute(&Shard::ProposeRequest<RestoreNameBatchRequest>);
+    AddRoute(&Shard::ProposeRequest<MarkRestoreRequest>);
     AddRoute(&Shard::ProposeRequest<RetireRequest>);
     AddRoute(&Shard::ProposeRequest<RetireMatchingRequest>);
     AddRoute(&Shard::ProposeRequest<OfferReplicasRequest>);

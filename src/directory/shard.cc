@@ -265,10 +265,14 @@ Task<Status> Shard::AwaitAppliedEpoch(Epoch epoch) {
 }
 
 Task<Status> Shard::AwaitWritableState(Epoch epoch) {
-  return leader_ && leader_->cuts().IsHolding() ? AwaitHoldEnd(epoch) : AwaitAppliedEpoch(epoch);
+  // A hold can also begin while the request waits for its epoch.
+  const bool may_wait = leader_ && (leader_->cuts().IsHolding() || state_->map().epoch < epoch);
+  return may_wait ? AwaitHoldEnd(epoch) : AwaitAppliedEpoch(epoch);
 }
 
 Task<Status> Shard::AwaitHoldEnd(Epoch epoch) {
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitAppliedEpoch(epoch));
+  if (!leader_->cuts().IsHolding()) co_return Status();
   const auto hold = leader_->RunDuringTerm(leader_->cuts().AwaitHoldEnd());
   co_await hold.Wait();
   co_return co_await AwaitAppliedEpoch(epoch);

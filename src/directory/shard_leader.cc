@@ -56,6 +56,7 @@ ShardLeader::ShardLeader(const LeaderContext& context, SubscriptionService& subs
   pin_resolver_.OnStateChanged();
   tasks_.Spawn(ProposeMapUpdates());
   tasks_.Spawn(ProposeTicks());
+  tasks_.Spawn(CompactDerivedStreams());
   tasks_.Spawn(OpenRecoveredShard(context_, leaders_, runs_));
 }
 
@@ -125,6 +126,7 @@ Task<> ShardLeader::ProposeMapUpdates() {
   co_await Sleep(context_.loop(), Duration::zero());  // Returns to the group, which is the caller.
   while (true) {
     while (view.map().epoch <= applied_map.epoch) co_await view.WaitForChange();
+    if (cuts_.IsHolding()) std::ignore = co_await cuts_.AwaitHoldEnd();
     const Status status = co_await ProposeMapUpdate();
     if (!status.ok()) co_await Sleep(context_.loop(), context_.GetRetryDelay());
   }
@@ -142,6 +144,23 @@ Task<Status> ShardLeader::ProposeMapUpdate() {
   auto proposal = context_.Propose(std::move(update));
   const Result<EmptyReply> result = co_await proposal;
   co_return result.status();
+}
+
+Task<> ShardLeader::CompactDerivedStreams() {
+  constexpr size_t kStreamsPerEntry = kScanStepSize / 4;
+  const RunTable::StreamMap& streams = context_.state().runs().streams();
+  for (std::string last_stream; streams.upper_bound(last_stream) != streams.end();) {
+    co_await Sleep(context_.loop(), Duration::zero());
+    TickCommand tick;
+    auto entry = streams.upper_bound(last_stream);
+    for (size_t count = 0; count < kStreamsPerEntry && entry != streams.end(); ++count, ++entry) {
+      if (entry->second.HasOnlyDerivedFlag()) tick.derived_streams.push_back(entry->first);
+      last_stream = entry->first;
+    }
+    if (tick.derived_streams.empty()) continue;
+    auto proposal = context_.Propose(std::move(tick));
+    std::ignore = co_await proposal;  // The next leader visits the streams again.
+  }
 }
 
 Task<> ShardLeader::ProposeTicks() {

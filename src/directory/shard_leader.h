@@ -11,6 +11,7 @@
 #include "directory/lineage/leader/recipe_registry.h"
 #include "directory/lineage/leader/regenerator.h"
 #include "directory/quota_table.h"
+#include "directory/rack_balancer.h"
 #include "directory/repair/loss_detector.h"
 #include "directory/repair/repair_scheduler.h"
 #include "directory/runs/leader/run_service.h"
@@ -62,6 +63,7 @@ class ShardLeader {
   Task<> ProposeMapUpdates();
   Task<Status> ProposeMapUpdate();
   Task<> ProposeTicks();
+  Task<> CompactDerivedStreams();
 
   LeaderContext context_;
   ShardReader reader_;
@@ -69,6 +71,7 @@ class ShardLeader {
   DropSender drop_sender_;
   CutTable cuts_;
   RepairScheduler repair_scheduler_{context_, *subscriptions_};
+  RackBalancer rack_balancer_{context_};
   LossDetector loss_detector_{context_};
   LeaderClient leaders_{context_.rpc(), context_.view()};
   PinResolver pin_resolver_{context_, leaders_};

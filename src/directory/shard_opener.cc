@@ -58,6 +58,7 @@ Task<Status> CopyRunRecords(const LeaderContext& context, LeaderClient& leaders,
 RunRecordList MakeRunRecordList(const ShardState& state) {
   RunRecordList list{state.map().epoch};
   for (const auto& [stream, runs] : state.runs().streams()) {
+    if (runs.record.revision == 0) continue;
     list.records[stream] = runs.record;
     list.rollbacks[stream] = runs.rollbacks;
     list.runs[stream] = runs.runs;

@@ -25,6 +25,7 @@ struct ShardCut {
   RaftGroupId shard{};
   uint64_t id = 0;
   Duration log_time{};
+  Epoch epoch{};  // Of the shard's map.
 };
 
 // Has the leader hold all requests that change names or versions, for at most `hold_time`. Once the

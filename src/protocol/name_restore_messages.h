@@ -17,9 +17,27 @@ struct RestoreNameBatchRequest {
   std::vector<RestoreNameRequest> requests;
 };
 
+// Begins or ends the restore of a checkpoint in a new space, which may use the shard's whole
+// budget.
+struct MarkRestoreRequest {
+  static constexpr MessageType kType{Plane::kConsensus, "MarkRestore"};
+  using Reply = EmptyReply;
+
+  RaftGroupId shard{};
+  bool is_restoring = false;
+};
+
 }  // namespace rostrum
 
 namespace rostrum::session {
+
+struct MarkRestoreRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.MarkRestore"};
+  using Reply = EmptyReply;
+
+  rostrum::MarkRestoreRequest shard_request;
+  Duration timeout{};
+};
 
 using NameRequest = std::variant<RestoreNameRequest, rostrum::AckRequest>;
 

@@ -49,6 +49,8 @@ struct ListNameStatesRequest {
   RaftGroupId shard{};
   std::string pattern;
   std::string start_after;
+  // NameState::history can exceed a message, so only the reader of a cut sets this.
+  bool includes_history = false;
 };
 
 // One piece of a history that is too large for one log entry. See SplitNameHistory.

@@ -53,6 +53,7 @@ struct RestoreRunsRequest {
   RunId last_deleted_run = 0;
   // For the home shard. kUnfinished needs `import_id`, and has no effect after kFinished.
   ImportState import_state = ImportState::kUnchanged;
+  Bytes collective_groups;  // For the home shard. See CollectiveGroups::ExportGroups.
 };
 
 namespace session {

@@ -24,7 +24,7 @@ Result<PutFuture> AsyncPutQueue::Submit(std::unique_ptr<PutOperation> operation,
   const ScopeExit release_unused_slot([&] {
     if (!has_slot || !operation) return;
     const std::lock_guard lock(mutex_);
-    ReleaseSlot(stream);
+    ReleaseSlot(stream, std::this_thread::get_id());
     slot_released_.notify_all();
   });
   ROSTRUM_RETURN_IF_ERROR(operation->RunSuspendably(call, [&](CallContext& slot_call) {
@@ -137,7 +137,11 @@ Status AsyncPutQueue::AcquireSlot(std::string_view stream, CallContext& call) {
   };
   std::unique_lock lock(mutex_);
   const Result<bool> has_slot = call.WaitUntil(lock, slot_released_, [&] {
-    return used_slot_count_ < kMaxPutCount || count_stream_slots() < kReservedPutCount;
+    if (used_slot_count_ < kMaxPutCount) return true;
+    const auto thread = slot_counts_by_thread_.find(std::this_thread::get_id());
+    return count_stream_slots() < kReservedPutCount &&
+           (used_slot_count_ < kMaxCountWithReserves || thread == slot_counts_by_thread_.end() ||
+            thread->second < kReservedPutCount);
   });
   ROSTRUM_RETURN_IF_ERROR(has_slot);
   if (!*has_slot) {
@@ -153,10 +157,12 @@ Status AsyncPutQueue::AcquireSlot(std::string_view stream, CallContext& call) {
   }
   ++used_slot_count_;
   ++slot_counts_by_stream_[std::string(stream)];
+  ++slot_counts_by_thread_[std::this_thread::get_id()];
   return {};
 }
 
-void AsyncPutQueue::ReleaseSlot(std::string_view stream) {
+void AsyncPutQueue::ReleaseSlot(std::string_view stream, std::thread::id thread) {
+  if (--slot_counts_by_thread_.at(thread) == 0) slot_counts_by_thread_.erase(thread);
   --used_slot_count_;
   const auto entry = slot_counts_by_stream_.find(stream);
   if (--entry->second == 0) slot_counts_by_stream_.erase(entry);
@@ -185,7 +191,7 @@ void AsyncPutQueue::EndPut(Put& put, Result<VersionInfo> result) {
     }
   }
   running_puts_.erase(put.number);
-  ReleaseSlot(GetStreamName(name));
+  ReleaseSlot(GetStreamName(name), put.thread);
 }
 
 void AsyncPutQueue::RunThread() {

@@ -11,6 +11,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <thread>
 #include <vector>
 
 #include "client/put/put_future.h"
@@ -23,11 +24,14 @@ namespace rostrum::client {
 // are any. Thread-safe.
 class AsyncPutQueue : public std::enable_shared_from_this<AsyncPutQueue> {
  public:
-  // Bounds private memory to kMaxPutCount * kMaxInlineBytes = 16 MiB. Larger objects are in the
-  // arena, where the node applies backpressure.
+  // Bounds private memory to kMaxInlineBytes for each, or 16 MiB. Larger objects are in the arena,
+  // where the node applies backpressure.
   static constexpr size_t kMaxPutCount = 256;
-  // A stream can have this many in any case, so that a full stream does not block the next stage.
+  // A stream can have this many beyond that, so that a full stream does not block the next stage.
   static constexpr size_t kReservedPutCount = 16;
+  // Each name may be a stream of its own. From this count, the put's thread must be below
+  // kReservedPutCount too.
+  static constexpr size_t kMaxCountWithReserves = 2 * kMaxPutCount;
 
   using PutFilter = std::function<bool(std::string_view name, std::optional<int64_t> step)>;
 
@@ -52,6 +56,7 @@ class AsyncPutQueue : public std::enable_shared_from_this<AsyncPutQueue> {
     CallContext call;
     std::shared_ptr<PutFuture::Impl> future;
     uint64_t number = 0;
+    std::thread::id thread = std::this_thread::get_id();  // That submitted it.
   };
 
   struct RunningPut {
@@ -66,7 +71,7 @@ class AsyncPutQueue : public std::enable_shared_from_this<AsyncPutQueue> {
 
   void CancelCapacityWaits(std::list<Put>& puts);
   Status AcquireSlot(std::string_view stream, CallContext& call);
-  void ReleaseSlot(std::string_view stream);  // Requires `mutex_`.
+  void ReleaseSlot(std::string_view stream, std::thread::id thread);  // Requires `mutex_`.
   void ResolveFuture(PutFuture::Impl& future, std::string_view name, Result<VersionInfo> result);
   void EndPut(Put& put, Result<VersionInfo> result);
   void RunThread();
@@ -78,6 +83,7 @@ class AsyncPutQueue : public std::enable_shared_from_this<AsyncPutQueue> {
   std::condition_variable put_submitted_;
   size_t used_slot_count_ = 0;
   std::map<std::string, size_t, std::less<>> slot_counts_by_stream_;
+  std::map<std::thread::id, size_t> slot_counts_by_thread_;
   uint64_t submitted_count_ = 0;
   std::list<Removal> removals_;
   std::map<uint64_t, RunningPut> running_puts_;  // By Put::number.

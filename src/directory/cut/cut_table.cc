@@ -73,12 +73,13 @@ Task<Result<ShardCut>> CutTable::Serve(BeginCutRequest request) {
   Cut& cut = **entry;
   if (!cut.log_time) {
     cut.log_time = context_.state().time();
+    cut.epoch = context_.state().map().epoch;
     cut.change_count = change_count_;
     cut.snapshot = std::make_unique<ShardSnapshotSource>(context_.state());
   }
   scope.log_time = *cut.log_time;
   pins_.UpdateCut(scope);
-  co_return ShardCut{context_.shard(), id, *cut.log_time};
+  co_return ShardCut{context_.shard(), id, *cut.log_time, cut.epoch};
 }
 
 Task<Result<bool>> CutTable::Serve(ConfirmCutRequest request) {

@@ -37,6 +37,7 @@ class CutTable {
     TimePoint expiry;
     // The others are set once the state has been captured.
     std::optional<Duration> log_time;
+    Epoch epoch{};
     uint64_t change_count = 0;
     std::unique_ptr<ShardSnapshotSource> snapshot;  // Null after its last part.
     Bytes part;

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "directory/steps/step_reader.h"
+#include "protocol/codec.h"
 
 namespace rostrum {
 namespace {
@@ -132,6 +133,46 @@ CollectiveGroups::Table::iterator CollectiveGroups::EraseGroup(Table::iterator e
 void CollectiveGroups::DeleteStream(const std::string& stream) {
   auto entry = table_.lower_bound({stream, ""});
   while (entry != table_.end() && entry->first.first == stream) entry = EraseGroup(entry);
+}
+
+std::map<std::string, Bytes> CollectiveGroups::ExportGroups() const {
+  std::map<std::string, std::map<std::string, Group>> streams;
+  for (const auto& [key, group] : table_) {
+    Group copy = group;
+    // The copy of the stream either omits a lost version, or has it for the readers to receive.
+    std::erase_if(copy.pending_steps,
+                  [](const auto& entry) { return !entry.second.lost_names.empty(); });
+    if (copy.pending_steps.empty()) continue;
+    // Log times mean nothing in another space, where every reader starts later.
+    copy.latest_start_time = copy.report_time = {};
+    for (Reader& reader : copy.readers | std::views::values) reader.start_time = {};
+    streams[key.first][key.second] = std::move(copy);
+  }
+  std::map<std::string, Bytes> encoded_streams;
+  for (const auto& [stream, groups] : streams) encoded_streams[stream] = Encode(groups);
+  return encoded_streams;
+}
+
+Status CollectiveGroups::ImportGroups(const std::string& stream, ByteView encoded_groups) {
+  auto groups = Decode<std::map<std::string, Group>>(encoded_groups);
+  const auto is_valid = [](const Group& group) {
+    return group.size > 0 && group.size <= ReportReaderRequest::kMaxSize &&
+           std::ranges::all_of(group.pending_steps | std::views::values, [&](const auto& step) {
+             return step.read_ranks.size() == (group.size + 7) / 8;
+           });
+  };
+  if (!groups.ok() || !std::ranges::all_of(*groups | std::views::values, is_valid)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the collective groups of stream {:?} are malformed", stream);
+  }
+  for (auto& [name, group] : *groups) {
+    if (table_.contains({stream, name})) continue;
+    reader_count_ += group.readers.size();
+    for (const auto& [key, step] : group.pending_steps) step_cost_ += GetStepCost(step);
+    table_[{stream, name}] = std::move(group);
+  }
+  EnforceLimits();
+  return {};
 }
 
 // An evicted acknowledgement leaves its step unconsumed, so a restart of the group receives it.

@@ -46,6 +46,11 @@ class CollectiveGroups {
   Result<ReportReaderRequest::Reply> Apply(const ReportReaderRequest& request);
   void DeleteStream(const std::string& stream);
 
+  // By stream, the groups that have partly acknowledged steps, for another space.
+  std::map<std::string, Bytes> ExportGroups() const;
+  // Leaves the existing groups unchanged.
+  Status ImportGroups(const std::string& stream, ByteView encoded_groups);
+
  private:
   // Returns the time of the reader's start.
   Result<Duration> AdmitReader(const ReportReaderRequest& request, Group& group);

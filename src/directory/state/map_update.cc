@@ -22,7 +22,7 @@ void CollectChanges(const Map& old_entries, const Map& new_entries, auto project
 }
 
 UpdateMapCommand::Node ProjectNode(const NodeEntry& entry) {
-  return {entry.domain, entry.incarnation, entry.state, entry.join_epoch};
+  return {entry.domain, entry.incarnation, entry.state, entry.join_epoch, entry.contact.rack};
 }
 
 }  // namespace
@@ -55,6 +55,7 @@ void ApplyMapUpdate(const UpdateMapCommand& update, ClusterMap& applied_map) {
                                .incarnation = node->incarnation,
                                .state = node->state,
                                .join_epoch = node->join_epoch};
+      applied_map.nodes[id].contact.rack = node->rack;
     } else {
       applied_map.nodes.erase(id);
     }

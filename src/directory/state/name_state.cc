@@ -43,14 +43,39 @@ boost::container::flat_map<Version, uint64_t> ListOrigins(const Catalog& catalog
   return origins;
 }
 
+// Its cost grows with the number of ranges instead of versions.
+VersionSet ListLiveVersions(const Catalog& catalog, NameId name) {
+  VersionSet versions;
+  for (std::span<const VersionId> ids = catalog.GetVersions(name); !ids.empty();) {
+    const Version first = catalog.GetVersion(ids.front()).version;
+    size_t count = 1;
+    // The step doubles while the numbers are consecutive, and halves otherwise.
+    for (size_t step = 1; step > 0;) {
+      const size_t index = count + step - 1;
+      const bool is_consecutive =
+          index < ids.size() && catalog.GetVersion(ids[index]).version == first + index;
+      if (is_consecutive) count += step;
+      step = is_consecutive ? 2 * step : step / 2;
+    }
+    versions.InsertRange({first, first + count - 1});
+    ids = ids.subspan(count);
+  }
+  return versions;
+}
+
 NameState DescribeName(const Catalog& catalog, NameId name, const NameRow& row) {
   NameState state{.name = std::string(row.name()),
                   .latest_version = row.latest_version,
+                  .live_versions = ListLiveVersions(catalog, name),
                   .acknowledgements = ListConsumedVersions(row)};
   for (const auto& [version, groups] : row.details->lost_acknowledgements) {
     if (!catalog.GetVersion(catalog.FindVersion(name, version).value()).is_lost) continue;
     for (const auto& group : groups) state.skipped_versions[group].InsertRange({version, version});
   }
+  return state;
+}
+
+Bytes EncodeHistory(const Catalog& catalog, NameId name, const NameRow& row) {
   NameHistory history{.sequences = row.sequences,
                       .steps = row.steps,
                       .origins = ListOrigins(catalog, name, row),
@@ -68,15 +93,13 @@ NameState DescribeName(const Catalog& catalog, NameId name, const NameRow& row) 
   history.retained_sequences = row.details->retained_sequences;
   for (const VersionId id : catalog.GetVersions(name)) {
     const VersionRow& version = catalog.GetVersion(id);
-    state.live_versions.InsertRange({version.version, version.version});
     for (const StoredSequence& sequence : version.sequence) {
       history.version_sequences[version.version] = sequence;
     }
     if (version.step_state == StepState::kSuperseded)
       history.superseded_versions.push_back(version.version);
   }
-  state.history = Encode(history);
-  return state;
+  return Encode(history);
 }
 
 Status MakeMalformedHistoryError(const std::string& name) {
@@ -129,6 +152,7 @@ NameStatePage ListNameStates(const Catalog& catalog, const ClusterMap& map,
     if (row.details->is_unconfirmed) return true;
     recovery.SkipUnknownVersions(row);
     page.names.push_back(DescribeName(catalog, name, row));
+    if (request.includes_history) page.names.back().history = EncodeHistory(catalog, name, row);
     for (const VersionRange range : row.details->recovery->skipped_versions.ListRanges())
       page.last_skipped_versions[page.names.back().name].InsertRange({range.last, range.last});
     version_count += catalog.GetVersions(name).size();

@@ -80,16 +80,29 @@ Health AssessHealth(const ReplicaList& replicas, const ClusterMap& map, Protecti
              : Health::kUnavailable;
 }
 
+bool SharesRack(const ReplicaList& replicas, size_t index, const ClusterMap& map) {
+  const NodeEntry* holder = map.FindNode(replicas[index].node);
+  if (holder == nullptr || holder->contact.rack.empty()) return false;
+  return std::ranges::any_of(replicas, [&](const Replica& other) {
+    return &other != &replicas[index] && GetPermissions(other, map).permits_drop &&
+           map.FindNode(other.node)->contact.rack == holder->contact.rack;
+  });
+}
+
 std::optional<size_t> FindSurplusReplica(const ReplicaList& replicas, const ClusterMap& map,
                                          Protection protection, std::optional<ReplicaId> replaced) {
   if (replicas.size() <= protection.replica_count) return std::nullopt;
   std::optional<size_t> surplus_index;
+  bool is_surplus_in_shared_rack = false;
   for (size_t index = 0; index < replicas.size(); ++index) {
     ReplicaList others = replicas;
     others.erase(&others[index]);
     if (!MeetsProtection(others, map, protection, &ReplicaPermissions::permits_drop)) continue;
     if (replicas[index].GetId() == replaced) return index;
+    const bool shares_rack = SharesRack(replicas, index, map);
+    if (is_surplus_in_shared_rack && !shares_rack) continue;
     surplus_index = index;
+    is_surplus_in_shared_rack = shares_rack;
   }
   return surplus_index;
 }

@@ -73,8 +73,11 @@ DomainList ListCoveredDomains(const ReplicaList& replicas, const ClusterMap& map
 // Never returns kLost, which takes a committed decision.
 Health AssessHealth(const ReplicaList& replicas, const ClusterMap& map, Protection protection);
 
-// Returns the index of a replica that `protection` does not need. Prefers `replaced`, and then the
-// newest replica, so that a redundant offer is refused.
+// True if the holder of replica `index` has a rack label, and another replica there permits a drop.
+bool SharesRack(const ReplicaList& replicas, size_t index, const ClusterMap& map);
+
+// Returns the index of a replica that `protection` does not need. Prefers `replaced`, then one that
+// is not its rack's only one, and then the newest, so that a redundant offer is refused.
 std::optional<size_t> FindSurplusReplica(const ReplicaList& replicas, const ClusterMap& map,
                                          Protection protection, std::optional<ReplicaId> replaced);
 

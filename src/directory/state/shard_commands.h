@@ -31,6 +31,7 @@ struct UpdateMapCommand {
     Incarnation incarnation{};
     NodeState state = NodeState::kUp;
     Epoch join_epoch{};
+    std::string rack;  // Empty before release 0.5.
 
     bool operator==(const Node&) const = default;
   };
@@ -96,6 +97,7 @@ struct TickCommand {
   std::vector<std::string> idle_names;    // These are reclaimed, unless they have a live version.
   std::optional<uint64_t> reclaimed_name_bytes;  // As measured on the leader.
   std::optional<CutScope> cut;  // For CutPins. It has no effect on the replicated state.
+  std::vector<std::string> derived_streams;  // See RunTable::CompactDerivedStream.
 };
 
 struct ReleasePinsCommand {
@@ -170,7 +172,7 @@ using ShardCommand = std::variant<
     DecideRunRecordCommand, ApplyRunRecordCommand, CheckRetentionCommand, ChecksumCommand,
     RebootstrapShardCommand, OpenShardCommand, RestoreRunsRequest, RetireLostCommand,
     AckBatchRequest, RetireMatchingRequest, ParkVersionRequest, RetryParkedRequest,
-    ReportReaderRequest, RestoreNameBatchRequest>;
+    ReportReaderRequest, RestoreNameBatchRequest, MarkRestoreRequest>;
 
 // An entry applies by the rules of the build that proposed it, so that a replica which replays it
 // after an upgrade reaches the same state as one whose snapshot includes it.

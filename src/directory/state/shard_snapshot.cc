@@ -40,6 +40,7 @@ struct SnapshotHeader {
   CollectiveGroups::Table collective_groups;
   PartialHistories partial_histories;
   std::vector<ShardLogEntry> deferred_entries;
+  bool is_restoring_space = false;
 };
 
 template <typename Id, typename Row>
@@ -97,7 +98,8 @@ ShardSnapshotSource::ShardSnapshotSource(const ShardState& state, uint64_t* chec
                                              state.parked_.table(),
                                              state.collective_groups_.table(),
                                              state.partial_histories_,
-                                             state.deferred_entries_}))),
+                                             state.deferred_entries_,
+                                             state.is_restoring_space_}))),
       outputs_(state.lineage_.outputs()),
       pins_(state.lineage_.pins()),
       names_(state.catalog_.names()),
@@ -235,6 +237,7 @@ Status ShardRestorer::RestoreHeader(Decoder& decoder, ShardState& state) {
   for (const auto& [stream, run] : header.last_deleted_runs)
     state.runs_.RecordDeletedRun(stream, run);
   state.partial_histories_ = std::move(header.partial_histories);
+  state.is_restoring_space_ = header.is_restoring_space;
   state.deferred_entries_ = std::move(header.deferred_entries);
   state.parked_.RestoreTable(std::move(header.parked_versions));
   state.collective_groups_.RestoreTable(std::move(header.collective_groups));

@@ -296,6 +296,13 @@ bool ShardState::HasMemoryFor(std::string_view name, uint64_t exempt_bytes) cons
 
 // The copy of a full shard must fit in an equal one, although its streams arrive in another order.
 bool ShardState::HasMemoryForRestore(std::string_view name) const {
+  if (is_restoring_space_) {
+    // No stage needs the reserve yet. A restore adds origins to the reclaimed names, and leaves
+    // their blocks emptier. The source may also have reclaimed the names that are idle here.
+    const uint64_t excess_bytes = catalog_.reclaimed_names().header().charged_bytes / 4 +
+                                  std::min(catalog_.idle_name_bytes(), memory_budget_bytes_ / 16);
+    return GetMemoryBytes() < memory_budget_bytes_ + memory_budget_bytes_ / 64 + excess_bytes;
+  }
   return HasMemoryFor(name) || GetMemoryBytes() < memory_budget_bytes_ - memory_budget_bytes_ / 64;
 }
 
@@ -490,6 +497,14 @@ Result<EmptyReply> ShardState::RestoreName(const RestoreNameRequest& request) {
   return EmptyReply{};
 }
 
+Result<EmptyReply> ShardState::Apply(const RestoreRunsRequest& request) {
+  ROSTRUM_RETURN_IF_ERROR(runs_.Apply(request));
+  if (request.collective_groups.empty()) return EmptyReply{};
+  ROSTRUM_RETURN_IF_ERROR(
+      collective_groups_.ImportGroups(request.stream, request.collective_groups));
+  return EmptyReply{};
+}
+
 Result<EmptyReply> ShardState::Apply(const RetireRequest& request) {
   const Result<NameId> name = FindPublishedName(request.name, request.version, request.call_epoch);
   ROSTRUM_RETURN_IF_ERROR(name);
@@ -612,6 +627,7 @@ Result<EmptyReply> ShardState::Apply(const TickCommand& command) {
       catalog_.ReclaimName(*id);
     }
   }
+  for (const std::string& stream : command.derived_streams) runs_.CompactDerivedStream(stream);
   if (command.reclaimed_name_bytes) {
     catalog_.reclaimed_names().SetChargedBytes(*command.reclaimed_name_bytes);
   }

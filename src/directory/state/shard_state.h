@@ -102,7 +102,11 @@ class ShardState {
   Result<Duration> Apply(const ChecksumCommand& /*command*/) { return time_; }
   Result<EmptyReply> Apply(const DecideRunRecordCommand& command) { return runs_.Apply(command); }
   Result<EmptyReply> Apply(const ApplyRunRecordCommand& command) { return runs_.Apply(command); }
-  Result<EmptyReply> Apply(const RestoreRunsRequest& request) { return runs_.Apply(request); }
+  Result<EmptyReply> Apply(const RestoreRunsRequest& request);
+  Result<EmptyReply> Apply(const MarkRestoreRequest& request) {
+    is_restoring_space_ = request.is_restoring;
+    return EmptyReply{};
+  }
   Result<EmptyReply> Apply(const CheckRetentionCommand& command);
   Result<PinInputReply> Apply(const PinInputRequest& request);
   template <typename LineageCommand>
@@ -138,6 +142,7 @@ class ShardState {
   Duration recovery_time_{};
   std::vector<ShardLogEntry> deferred_entries_;
   PartialHistories partial_histories_;
+  bool is_restoring_space_ = false;
   Catalog catalog_;
   PutHistory puts_{catalog_, rules_};
   RecoveryTable recovery_{map_};

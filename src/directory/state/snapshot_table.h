@@ -70,6 +70,7 @@ class SnapshotTable {
   SnapshotTable& operator=(const SnapshotTable&) = delete;
   ~SnapshotTable() { ROSTRUM_CHECK(cursors_.empty()); }
 
+  uint32_t GetIdCount() const { return is_occupied_.size(); }  // Exceeds every id in use.
   size_t GetRowCount() const { return GetIdCount() - free_ids_.size(); }
   bool Contains(Id id) const { return ToInteger(id) < GetIdCount() && is_occupied_[ToInteger(id)]; }
 
@@ -104,7 +105,6 @@ class SnapshotTable {
   }
 
  private:
-  uint32_t GetIdCount() const { return is_occupied_.size(); }
   Row& GetSlot(Id id) const {
     return (*pages_[ToInteger(id) / kRowsPerPage])[ToInteger(id) % kRowsPerPage];
   }

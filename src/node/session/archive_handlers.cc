@@ -23,6 +23,7 @@ ArchiveHandlers::ArchiveHandlers(SessionContext& context)
   handlers_.Register(this, &ArchiveHandlers::RelayToShard<session::ReadCutRequest>);
   handlers_.Register(this, &ArchiveHandlers::RelayToShard<session::RestoreRunsRequest>);
   handlers_.Register(this, &ArchiveHandlers::RelayToShard<session::RetireLostVersionsRequest>);
+  handlers_.Register(this, &ArchiveHandlers::RelayToShard<session::MarkRestoreRequest>);
   handlers_.Register(this, &ArchiveHandlers::ListVersions);
   handlers_.Register(this, &ArchiveHandlers::RenewCut);
   handlers_.Register(this, &ArchiveHandlers::RestoreNames);

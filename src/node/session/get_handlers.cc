@@ -35,8 +35,10 @@ Task<Result<session::ObjectReply>> GetHandlers::GetObject(session::GetRequest re
                                               request.ignores_group_loss);
     Result<OpenedObject> object = co_await opening;
     if (object.ok()) {
-      // Reading ahead would move whole objects for a client that needs parts of them.
-      if (!request.is_partial && (request.selector.version || request.selector.step)) {
+      // Reading ahead would move whole objects for a client that needs parts of them, and
+      // versions that other nodes save for a checkpoint.
+      if (!request.is_partial && !request.pinned_input &&
+          (request.selector.version || request.selector.step)) {
         read_ahead_.RecordGet(object->record);
       }
       co_return context_.ExportObject(std::move(*object));

@@ -1,39 +1,30 @@
-"""A loop of `put_async` to names without a slash fails by the 100,000 in a healthy, empty space.
+"""A loop of `put_async` waits for its running puts, also if each name is a stream of its own."""
 
-Trigger: no fault. `for index in range(N): client.put_async(f"sample-{index}", data)`. The same
-holds for "structure-17/energy". With the default timeout, 218,670 of 600,000 puts failed; the
-shorter one here only shortens the test.
-
-Cause: AsyncPutQueue::AcquireSlot (src/client/put/async_put_queue.cc) exempts the first 16 puts of
-each stream from the limit, without a bound on the number of streams, and every such name is a
-stream. The loop therefore never waits, and the puts use up their timeouts in the queue.
-"""
-
-import collections
+import concurrent.futures
 
 import pytest
 
 import rostrum
 
-PUT_COUNT = 400_000
-TIMEOUT = 8
+MAX_RUNNING_PUT_COUNT = 512
 
 
-def check_all_puts_succeed(start_cluster, name_format):
-    client = start_cluster(3, ram="256MB", disk="1GB").connect()
+@pytest.mark.tmpfs
+@pytest.mark.parametrize("name_format", ["sample-{}", "structure-{}/energy"])
+def test_running_puts_of_one_thread_are_bounded(start_cluster, name_format):
+    cluster = start_cluster(3, failure_timeout="30s")
+    client = cluster.connect("n0")
+    client.put("model/0", b"weights")
+    for node in cluster.nodes[1:]:
+        node.freeze()
     futures = [
-        client.put_async(name_format.format(index), b"x" * 100, timeout=TIMEOUT)
-        for index in range(PUT_COUNT)
+        client.put_async(name_format.format(index), b"x", timeout=120)
+        for index in range(MAX_RUNNING_PUT_COUNT)
     ]
-    error_counts = collections.Counter()
-    for future in futures:
-        try:
-            future.result()
-        except rostrum.Error as error:
-            error_counts[type(error).__name__] += 1
-    assert not error_counts, f"puts failed without a fault: {error_counts}"
-
-
-@pytest.mark.xfail(strict=False)
-def test_async_puts_of_flat_names_succeed(start_cluster):
-    check_all_puts_succeed(start_cluster, "sample-{}")
+    with pytest.raises(rostrum.BackpressureError, match="512 asynchronous puts"):
+        client.put_async(name_format.format("last"), b"x", timeout=0.5)
+    with concurrent.futures.ThreadPoolExecutor(1) as next_stage:
+        futures.append(next_stage.submit(client.put_async, "output/0", b"x", timeout=120).result())
+    for node in cluster.nodes[1:]:
+        node.resume()
+    assert all(future.result().version == 1 for future in futures)

@@ -1,13 +1,4 @@
-"""If 64 ranks list the backlog of one name with a million versions, all their calls time out.
-
-Trigger: no fault. A stage has put a million outputs with `event.sequence` to one name, and the 64
-ranks of the next stage call `list_unacknowledged`, whose listing StreamDataset also uses. At
-2.8 million versions, a single call fails.
-
-Cause: DescribeName (src/directory/state/name_state.cc) visits every live version of the name, and
-encodes its whole history for a checkpoint, in one step of the consensus loop. A backlog listing
-uses none of that history. Pages end only between names, so the reply can also exceed 64 MiB.
-"""
+"""64 ranks list the backlog of one name with a million versions."""
 
 import collections
 import concurrent.futures
@@ -40,6 +31,6 @@ def check_ranks_list_the_backlog(start_cluster, has_sequences):
     assert len(errors) == 0, report
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.large
 def test_ranks_list_a_backlog_of_outputs(start_cluster):
     check_ranks_list_the_backlog(start_cluster, has_sequences=True)

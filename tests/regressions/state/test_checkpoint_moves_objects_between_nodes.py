@@ -1,12 +1,4 @@
-"""A checkpoint sends a third or more of the saved bytes between the nodes.
-
-Trigger: no fault. Names have many retained versions of over 64 KiB, as with a consumer that lags.
-
-Cause: `ReadPinnedObject` (src/archive/object_reading.cc) uses ordinary gets, and
-`GetHandlers` (src/node/session/get_handlers.cc) passes each to `ReadAhead::RecordGet`, also if it
-has a `pinned_input`. After consecutive versions, the node prefetches the following ones, which
-other nodes hold and write.
-"""
+"""A checkpoint of consecutive versions moves no object between the nodes."""
 
 import os
 import time
@@ -42,6 +34,5 @@ def measure_moved_fraction(start_cluster, name_count):
     return (read_loopback_bytes() - initial_bytes) / (VERSION_COUNT * OBJECT_BYTES)
 
 
-@pytest.mark.xfail(strict=False)
 def test_checkpoint_of_consecutive_versions_moves_no_object(start_cluster):
     assert measure_moved_fraction(start_cluster, name_count=NODE_COUNT) < 0.05

@@ -1,11 +1,4 @@
-"""A checkpoint or archive omits the acknowledgements of collective step readers.
-
-Trigger: no fault. Reader 0 of 2 has acknowledged every step and exited before the copy. After it,
-reader 1 acknowledges them too, but no step is consumed, and the versions never retire.
-
-Cause: `CutCopier::AddStreams` (src/archive/space_cut.cc) does not read
-`ShardState::collective_groups()`, and `ArchiveManifest` has no field for it.
-"""
+"""A checkpoint or archive has the acknowledgements of a collective reader that has exited."""
 
 import numpy as np
 import pytest
@@ -40,7 +33,6 @@ def check_second_reader_consumes_the_steps(space):
     assert client.list_unacknowledged("field/*", "analysis").ranges == []
 
 
-@pytest.mark.xfail(strict=False)
 def test_restore_keeps_the_acknowledgements(source, disk_directory):
     source.run("checkpoint", disk_directory / "checkpoint")
     source.run("down", "--discard")
@@ -49,7 +41,6 @@ def test_restore_keeps_the_acknowledgements(source, disk_directory):
     check_second_reader_consumes_the_steps(source)
 
 
-@pytest.mark.xfail(strict=False)
 def test_import_keeps_the_acknowledgements(source, disk_directory):
     source.run("export", "field", disk_directory / "archive")
     source.run("down", "--discard")

@@ -1,12 +1,4 @@
-"""After one node fails, a space with many streams that have had a run elects leaders for minutes.
-
-Trigger: an ensemble gives each member a stream and calls `begin_run` on it. All members have ended,
-and the space is idle. Then a node that leads a shard is killed.
-
-Cause: the constructors of RunCoordinator and RunParticipant (src/directory/runs/leader) start a
-task for every stream that has ever had a run, all at once. Each report makes the home shard call
-every shard. The loops then miss their heartbeats, and each new leader starts all tasks again.
-"""
+"""Beside 30,000 streams that have had a run, `begin_run` continues through one node's failure."""
 
 import concurrent.futures
 import time
@@ -38,7 +30,7 @@ def check_calls_continue(start_cluster, has_runs):
         time.sleep(0.5)
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.large
 @pytest.mark.tmpfs
 def test_calls_continue_after_a_failure(start_cluster):
     check_calls_continue(start_cluster, has_runs=True)

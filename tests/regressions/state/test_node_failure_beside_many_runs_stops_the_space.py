@@ -1,13 +1,4 @@
-"""Beside 40,000 streams that have had a run, one node's failure stops calls for over 30 s.
-
-Trigger: each finished task of a campaign has called `begin_run` once for a stream of its own. The
-space is idle, and the node that leads one shard is killed.
-
-Cause: a new leader starts work for every such stream at once. The constructors of RunParticipant
-and RunCoordinator (src/directory/runs/leader) spawn one SendReports or RunUpdates task per stream,
-and each update calls every shard. The consensus loops then miss their heartbeats, other shards
-elect leaders too, and each of those starts all the work again.
-"""
+"""Beside 40,000 streams that have had a run, calls continue through one node's failure."""
 
 import time
 
@@ -43,7 +34,7 @@ def check_calls_continue_after_a_failure(start_cluster, start_task):
     assert later_time < 3, report
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.large
 @pytest.mark.timeout(300)
 def test_calls_continue_after_a_failure_beside_many_runs(start_cluster):
     check_calls_continue_after_a_failure(

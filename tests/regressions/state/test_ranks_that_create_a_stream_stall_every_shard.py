@@ -1,13 +1,4 @@
-"""Beside 4,000 declared streams, ranks that make one stream call together stall the whole space.
-
-Trigger: no fault. 1,200 ranks call `create_stream`, `close_stream` and `delete_stream` of one
-stream. With 600, these calls took 6, 15 and 27 s, and caused 127 elections.
-
-Cause: MapWriter::PrepareStreamChange (src/cluster/map_writer.cc) copies and compares the whole
-stream table for each request whose stream has a later change, which is each but the first. The
-batch runs in one step of the consensus loop, for seconds, so that node's shards and the controller
-elect other leaders. The nodes then send every request again, to a leader that stalls in turn.
-"""
+"""Beside 4,000 declared streams, 1,200 ranks make one stream call together without a stall."""
 
 import concurrent.futures
 import multiprocessing
@@ -76,6 +67,6 @@ def check_stream_calls_disturb_nothing(start_cluster, stream_count):
     assert election_count < 5, report
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.large
 def test_ranks_call_together_beside_many_streams(start_cluster):
     check_stream_calls_disturb_nothing(start_cluster, stream_count=4000)

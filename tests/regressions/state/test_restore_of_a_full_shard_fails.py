@@ -1,15 +1,4 @@
-"""The checkpoint of a space whose directory shard is full does not fit in an equal space.
-
-Trigger: no fault. `shard_memory` is filled either by the live versions of a large stream and a
-small one, or by the reclaimed names of consumed tasks (docs/task-queues.md).
-
-Cause: `ShardState::HasMemoryForRestore` (src/directory/state/shard_state.cc) stops the large
-streams at 63/64 of the budget, whereas the source's small streams can use all of it, and the
-restore does not put those last. Besides, reclaimed names take 7% to 14% more memory after a
-restore, which stores their origins in `NameDetails::imported_origins` and inserts them in another
-order. `CheckRestoreCapacity` ignores `shard_memory`, so the restore fails near its end, after a
-timeout, and its error does not name the setting.
-"""
+"""The checkpoint of a space whose directory shard is full fits in an equal space."""
 
 import itertools
 
@@ -63,14 +52,22 @@ def check_restore_in_equal_space(cluster):
         assert space.connect().get("model/0").data == b"weights"
 
 
-@pytest.mark.xfail(strict=False)
 def test_shard_that_two_streams_fill_fits_in_an_equal_one(cluster):
     put_until_refused(cluster.connect(), "snapshot", name_count=4)
     put_until_refused(cluster.connect(), "reduced", name_count=4)
     check_restore_in_equal_space(cluster)
 
 
-@pytest.mark.xfail(strict=False)
 def test_shard_that_consumed_tasks_fill_fits_in_an_equal_one(cluster):
     consume_tasks(cluster.connect(), itertools.count())
     check_restore_in_equal_space(cluster)
+
+
+def test_refusal_of_a_smaller_shard_names_the_option(cluster):
+    put_until_refused(cluster.connect(), "snapshot", name_count=4)
+    cluster.run_cli("checkpoint", path := cluster.directory / "checkpoint")
+    options = {"ram": "64MB", "disk": "256MB", "shards": 1, "shard_memory": "768KiB"}
+    with LocalSpace(cluster.directory / "restored", allow_any_filesystem=True, **options) as space:
+        result = space.start("--restore", path, "--timeout=8", node_count=3, check=False)
+    assert result.returncode != 0
+    assert "--shard-memory" in result.stderr

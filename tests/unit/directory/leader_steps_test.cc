@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "directory/runs/leader/stream_resumer.h"
 #include "directory/shard_leader.h"
 #include "directory/subscription/subscriber_table.h"
 #include "support/shard_state_driver.h"
@@ -122,6 +123,33 @@ TEST_F(LeaderStepsTest, MembersJoinABacklogOneByOne) {
   JoinGroup(table, 0, 200ms);
   for (uint64_t member = 1; member < 2000; ++member) JoinGroup(table, member, 1ms);
   ExpectShortSteps();
+}
+
+TEST(StreamResumerTest, ResumesEveryStreamAtABoundedRateAndTheRecentOneFirst) {
+  constexpr size_t kStreamCount = 5000;
+  ShardStateDriver driver;
+  for (size_t index = 1; index <= kStreamCount; ++index) {
+    if (index == kStreamCount) driver.AdvanceTime(1h);
+    const RunRecord record{.revision = 1, .run = {.id = 1, .revision = 1, .name_count = 1}};
+    ASSERT_TRUE(
+        driver.Apply(ApplyRunRecordCommand{std::to_string(index), driver.map.epoch, record}).ok());
+  }
+  SimulatedLoop loop;
+  SimulatedNetwork network(loop);
+  Rpc& rpc = network.GetRpc(NodeId{2}, Plane::kConsensus);
+  ClusterView view(rpc.loop(), NodeId{2}, {});
+  GroupWithoutQuorum group;
+  const LeaderContext context({}, rpc, view, group, driver.state);
+  std::vector<std::string> streams;
+  TaskGroup tasks;
+  tasks.Spawn(ResumeStreams(
+      context, [](const StreamRuns& /*runs*/) { return true; },
+      [&](const std::string& stream) { streams.push_back(stream); }));
+  loop.RunFor(100ms);
+  EXPECT_LT(streams.size(), 200);
+  EXPECT_EQ(streams.at(0), std::to_string(kStreamCount));
+  loop.RunFor(10s);
+  EXPECT_EQ(std::set(streams.begin(), streams.end()).size(), kStreamCount);
 }
 
 using LargeAcknowledgementTest = DirectoryClusterTest;

@@ -106,8 +106,8 @@ Bytes EncodeAnswers(const ShardStateDriver& driver, const std::string& name, int
   encoder.Write(driver.LookUp(name, {.step = step}));
   encoder.Write(driver.reader.FindNextEvent(name, "g", 0));
   for (const char* pattern : {"s", "s/*", "s/1*"}) {
-    encoder.Write(
-        driver.reader.Read(ListNameStatesRequest{.pattern = pattern, .start_after = name}));
+    encoder.Write(driver.reader.Read(
+        ListNameStatesRequest{.pattern = pattern, .start_after = name, .includes_history = true}));
   }
   return answers;
 }

@@ -111,7 +111,8 @@ TEST_F(ShardRecoveryTest, UnknownVersionsArriveAsLostBeforeTheNextPut) {
 TEST_F(ShardRecoveryTest, CopyOfANameKeepsItsLatestVersionLost) {
   PutVersion("s/a");
   Recover();
-  const NameState name = reader.Read(ListNameStatesRequest{.pattern = "s/*"}).names.at(0);
+  const NameState name =
+      reader.Read(ListNameStatesRequest{.pattern = "s/*", .includes_history = true}).names.at(0);
   ShardStateDriver copy;
   copy.PutVersion("s/a");
   ASSERT_TRUE(copy.Apply(RestoreNameRequest{{}, "s/a", 1, name.latest_version, name.history}).ok());

@@ -496,7 +496,9 @@ class RepeatedRestoreTest : public ShardRollbackTest {
     ShardStateDriver source;
     for (const int64_t step : {1, 2, 3, 4}) source.PutVersion("s/a", step);
     ASSERT_EQ(source.RetireVersion("s/a", 2), kOk);
-    history_ = source.reader.Read(ListNameStatesRequest{.pattern = "s/*"}).names.at(0).history;
+    history_ = source.reader.Read(ListNameStatesRequest{.pattern = "s/*", .includes_history = true})
+                   .names.at(0)
+                   .history;
     PutVersion("s/a", 1);
     ASSERT_TRUE(Apply(RestoreNameRequest{{}, "s/a", 1, 2}).ok());
     for (const int64_t step : {3, 4}) PutVersion("s/a", step);
@@ -544,7 +546,8 @@ TEST_F(ShardRollbackTest, EachRequestOfARestoreBatchAppliesByItself) {
 TEST_F(ShardRollbackTest, ImportKeepsTheStepsThatTheSecondReleaseForgot) {
   rules = ShardRules::kRelease2;
   for (int64_t index = 1; index <= 600; ++index) PutStep(index * index);
-  const NameState name = reader.Read(ListNameStatesRequest{.pattern = "s/*"}).names.at(0);
+  const NameState name =
+      reader.Read(ListNameStatesRequest{.pattern = "s/*", .includes_history = true}).names.at(0);
   ShardStateDriver copy;
   ASSERT_TRUE(copy.Apply(RestoreNameRequest{{}, "s/a", 0, 100}).ok());
   for (int64_t index = 101; index <= 600; ++index) copy.PutVersion("s/a", index * index);

@@ -96,7 +96,8 @@ TEST_F(ShardStoredSizesTest, HistoryOfALongNameIsRestoredInPages) {
   constexpr uint64_t kVersionCount = 20'000;
   for (uint64_t index = 0; index < kVersionCount; ++index)
     PutOutput("output/0", MixBits(1 + index % 3), index + 1);
-  const NameState exported = reader.Read(ListNameStatesRequest{.pattern = "*"}).names.at(0);
+  const NameState exported =
+      reader.Read(ListNameStatesRequest{.pattern = "*", .includes_history = true}).names.at(0);
   DeleteStream("output");
   FinishSweep();
   for (uint64_t index = 0; index < kVersionCount; ++index) PutVersion("output/0");
@@ -110,14 +111,16 @@ TEST_F(ShardStoredSizesTest, HistoryOfALongNameIsRestoredInPages) {
                                      {}, map.epoch,  page};
     for (int attempt = 0; attempt < 2; ++attempt) ASSERT_TRUE(Apply(request).ok());
   }
-  EXPECT_TRUE(reader.Read(ListNameStatesRequest{.pattern = "*"}).names.at(0).history ==
-              exported.history);
+  EXPECT_TRUE(reader.Read(ListNameStatesRequest{.pattern = "*", .includes_history = true})
+                  .names.at(0)
+                  .history == exported.history);
 }
 
 TEST_F(ShardStoredSizesTest, FragmentsOfAHistorySurviveRepeatsAndASnapshot) {
   for (uint64_t index = 1; index <= 10; ++index) PutOutput("output/0", MixBits(index), index);
   for (Version version = 1; version <= 10; ++version) RetireVersion("output/0", version);
-  const NameState exported = reader.Read(ListNameStatesRequest{.pattern = "*"}).names.at(0);
+  const NameState exported =
+      reader.Read(ListNameStatesRequest{.pattern = "*", .includes_history = true}).names.at(0);
   DeleteStream("output");
   FinishSweep();
 
@@ -136,7 +139,10 @@ TEST_F(ShardStoredSizesTest, FragmentsOfAHistorySurviveRepeatsAndASnapshot) {
     ASSERT_TRUE(Apply(make_request(20, history.size())).ok());
     EXPECT_EQ(copy.ApplyEntry(log.back()), replies.back());
   }
-  EXPECT_EQ(ShardReader(copy).Read(ListNameStatesRequest{.pattern = "*"}).names.at(0).history,
+  EXPECT_EQ(ShardReader(copy)
+                .Read(ListNameStatesRequest{.pattern = "*", .includes_history = true})
+                .names.at(0)
+                .history,
             exported.history);
 }
 
@@ -162,6 +168,33 @@ TEST_F(ShardStoredSizesTest, LogThatRelease4HasContinuedKeepsItsVersionNumbers) 
   rules = ShardRules::kRelease4;
   AdvanceTime({});
   EXPECT_EQ(reader.GetLatestVersion("sample/0"), kPutCountOfRelease4);
+}
+
+TEST_F(ShardStoredSizesTest, ListingOfALongNameHasOnlyItsRanges) {
+  VersionSet live_versions;
+  for (Version version = 1; version <= 5000; ++version) {
+    PutOutput("output/0", MixBits(1), version);
+    if (version < 4 || MixBits(version) % 300 == 0) {
+      RetireVersion("output/0", version);
+    } else {
+      live_versions.InsertRange({version, version});
+    }
+  }
+  const NameStatePage page = reader.Read(ListNameStatesRequest{.pattern = "*"});
+  EXPECT_LT(Encode(page).size(), kKiB);
+  EXPECT_EQ(Encode(page.names.at(0).live_versions), Encode(live_versions));
+}
+
+TEST_F(ShardStoredSizesTest, OutputStreamOfRelease4IsCompacted) {
+  rules = ShardRules::kRelease4;
+  PutOutput("result", 1, 1);
+  ApplyNextRun("field");
+  rules = kCurrentShardRules;
+  const uint64_t memory_bytes = state.GetMemoryBytes();
+  ASSERT_TRUE(Apply(TickCommand{.derived_streams = {"field", "result"}}).ok());
+  EXPECT_LT(state.GetMemoryBytes(), memory_bytes - 900);
+  EXPECT_TRUE(state.runs().IsStreamDerived("result"));
+  EXPECT_EQ(state.runs().GetStream("field").record.run.id, 1);
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
 // Faults at one exact step of a put, a get or a move, with whole nodes in simulated time.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
@@ -160,7 +159,6 @@ TEST_F(NodeFaultTest, GetLeavesAHungLocalDiskForAnotherReplica) {
   EXPECT_LT(ToSeconds(loop_.GetTime() - start_time), 2);
 }
 
-// Known issue: with the failure domain `host`, nothing moves a replica to another rack later.
 TEST(RackSpreadTest, VersionLeavesItsRackOnceTheOtherIsNoLongerSuspect) {
   SimulatedLoop loop;
   SimulatedSpace space(loop, {.node_count = 6, .rack_count = 2, .settings = {.shard_count = 1}});
@@ -194,7 +192,7 @@ TEST(RackSpreadTest, VersionLeavesItsRackOnceTheOtherIsNoLongerSuspect) {
   const bool has_remote_copy = std::ranges::any_of(space.hosts(), [&](const SimulatedHost& host) {
     return is_remote(host) && host.process->store->FindCopy(object);
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_remote_copy), "has_remote_copy");
+  EXPECT_TRUE(has_remote_copy);
 }
 
 }  // namespace

@@ -69,7 +69,8 @@ class StepScan {
 }  // namespace
 
 FloorSweeper::FloorSweeper(const LeaderContext& context) : context_(context) {
-  for (const auto& [stream, runs] : context.state().runs().streams()) OnRecordApplied(stream);
+  // Only a declared stream can have `keep_steps`.
+  for (const auto& [stream, entry] : context.state().map().streams) OnRecordApplied(stream);
 }
 
 void FloorSweeper::OnRecordApplied(const std::string& stream) {

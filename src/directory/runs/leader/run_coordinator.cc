@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "base/scope_exit.h"
 #include "directory/runs/leader/name_statistics.h"
+#include "directory/runs/leader/stream_resumer.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -125,9 +126,9 @@ RunCoordinator::RunCoordinator(const LeaderContext& context, LeaderClient& leade
       search_(search),
       unlocked_(context.loop()),
       update_requested_(context.loop()) {
-  for (const auto& [stream, runs] : context.state().runs().streams()) {
-    if (runs.decided_record.revision != 0) ScheduleUpdate(stream);
-  }
+  tasks_.Spawn(ResumeStreams(
+      context, [](const StreamRuns& runs) { return runs.decided_record.revision != 0; },
+      [this](const std::string& stream) { ScheduleUpdate(stream); }));
 }
 
 template <typename Reply, typename Request>

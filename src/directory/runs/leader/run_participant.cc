@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "directory/runs/leader/stream_resumer.h"
 #include "directory/runs/state/step_counter.h"
 
 namespace rostrum {
@@ -16,9 +17,9 @@ constexpr Duration kMinReportInterval = std::chrono::milliseconds(5);
 RunParticipant::RunParticipant(const LeaderContext& context, LeaderClient& leaders)
     : context_(context), leaders_(leaders) {
   // The previous leader may have failed before its last report.
-  for (const auto& [stream, runs] : context.state().runs().streams()) {
-    if (runs.record.run.id != 0) ScheduleReport(stream);
-  }
+  tasks_.Spawn(ResumeStreams(
+      context, [](const StreamRuns& runs) { return runs.record.run.id != 0; },
+      [this](const std::string& stream) { ScheduleReport(stream); }));
 }
 
 Task<Result<SyncRunRecordReply>> RunParticipant::SyncRecord(SyncRunRecordRequest request) {

@@ -98,6 +98,12 @@ void RunTable::DeleteStream(const std::string& stream) {
   streams_.EraseRow(stream);
 }
 
+void RunTable::CompactDerivedStream(const std::string& stream) {
+  if (!GetStream(stream).HasOnlyDerivedFlag()) return;
+  DeleteStream(stream);
+  MarkStreamDerived(stream);
+}
+
 void RunTable::RecordDeletedRun(const std::string& stream, RunId run) {
   if (run > GetLastDeletedRun(stream) &&
       std::exchange(last_deleted_runs_.GetMutableRow(stream), run) == 0) {

@@ -52,6 +52,11 @@ struct StreamRuns {
   std::optional<Duration> import_renewal_time;
   NameStatistics name_statistics;
 
+  bool HasOnlyDerivedFlag() const {
+    return is_derived && record.revision == 0 && decided_record.revision == 0 && runs.empty() &&
+           !import_renewal_time && !imported_recovery_time && import_id == 0;
+  }
+
   // `generation` is that of the stream's latest recovery in this space, or 0.
   bool HasRunBeforeRecovery(RecoveryGeneration generation) const {
     const Revision revision = std::max(record.run.revision, record.rollback.revision);
@@ -101,6 +106,8 @@ class RunTable {
   Result<EmptyReply> Apply(const ApplyRunRecordCommand& command);
   Result<EmptyReply> Apply(const RestoreRunsRequest& request);
   void DeleteStream(const std::string& stream);
+  // Moves a stream to `derived_streams` if an earlier release has added its entry only for that.
+  void CompactDerivedStream(const std::string& stream);
 
   Status CheckRollbackLimit(const std::string& pattern) const;
   // Checks a put's run and step. An error is final for the put.
