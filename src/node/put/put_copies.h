@@ -28,6 +28,9 @@ class PutCopies {
   // Creates the local copy if possible, and starts to place the others. With `may_forward`, it
   // prefers RAM on another node to the local disk.
   Task<> Start(bool may_forward);
+  // Asks the shard which members of the groups will receive the object, unless that costs more than
+  // it gains. Their assigners then count it as those members' work.
+  void RequestPlan();
 
   // Returns once enough domains have reserved capacity. Fails with kBackpressure or kUnavailable at
   // `deadline`, or earlier once no candidate is left.
@@ -118,12 +121,12 @@ class PutCopies {
   PutProgress progress_;
   PutState state_;
   Duration consumer_query_delay_ = GetMaxConsumerQueryDelay();
-  std::optional<DomainId> local_domain_;   // Set while the local copy counts as protection.
-  std::optional<NodeId> slow_entry_node_;  // It takes the upload only if no other node does.
-  std::vector<NodeId> failed_nodes_;       // Not tried again before `retry_time_`.
-  TimePoint retry_time_ = kNoDeadline;     // Set while no candidate is left.
-  uint32_t busy_node_count_ = 0;           // The targets that have declined for a busy link.
-  bool has_reserved_ = false;              // AwaitReservations has succeeded.
+  std::optional<DomainId> local_domain_;  // Set while the local copy counts as protection.
+  std::vector<NodeId> avoided_entry_nodes_;
+  std::vector<NodeId> failed_nodes_;    // Not tried again before `retry_time_`.
+  TimePoint retry_time_ = kNoDeadline;  // Set while no candidate is left.
+  uint32_t busy_node_count_ = 0;        // The targets that have declined for a busy link.
+  bool has_reserved_ = false;           // AwaitReservations has succeeded.
   std::optional<TimePoint> claim_wait_start_time_;
   TimePoint claim_time_;
   Status last_refusal_;

@@ -36,8 +36,8 @@ Task<Status> PutOperation::Reserve(TimePoint deadline) {
       .name = header_.name, .size = header_.size, .chunk_size = ChooseChunkSize(header_.size)};
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateDescriptor(object_));
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateStoredAttributes(header_.metadata.attributes));
-  if (header_.lineage) {
-    ROSTRUM_CO_RETURN_IF_ERROR(ValidateLineage(*header_.lineage));
+  if (header_.lineage) ROSTRUM_CO_RETURN_IF_ERROR(ValidateLineage(*header_.lineage));
+  if (header_.lineage && header_.single_replica) {
     const RecipeAssessment assessment =
         co_await AssessRecipe(services_, header_.name, header_.lineage->recipe, header_.id.client);
     relies_on_lineage_ = assessment != RecipeAssessment::kInsufficient;
@@ -117,6 +117,9 @@ Task<Status> PutOperation::AttemptCopyReservation(TimePoint deadline) {
   copies_.emplace(services_, object_, inline_data_);
   copies_->SetReliesOnLineage(relies_on_lineage);
   copies_->set_admission(admission);
+  // Each attempt has another object id, so the plan of a refused one is work that never arrives.
+  const bool defers_plan = std::exchange(has_attempted_reservation_, true);
+  if (!defers_plan) copies_->RequestPlan();
   co_await copies_->Start(std::exchange(may_forward_, false));
   // While the space has capacity, the client writes without waiting for the remote reservations. An
   // allocation, which has no ticket yet, could not release its memory if they were refused.
@@ -127,8 +130,14 @@ Task<Status> PutOperation::AttemptCopyReservation(TimePoint deadline) {
   if (!is_optimistic) status = co_await copies_->AwaitReservations(deadline);
   // Puts that each kept a part of their reservations could wait for one another forever.
   if (!status.ok()) copies_.reset();
+  if (status.ok() && defers_plan) copies_->RequestPlan();
   was_refused_ |= status.code() == ErrorCode::kBackpressure;
   co_return status;
+}
+
+void PutOperation::RecordFailedUpload() {
+  if (copies_ && !copies_->local_copy())
+    services_.rates.RecordUnreachableEntryNode(copies_->GetEntryNode(), services_.loop.GetTime());
 }
 
 void PutOperation::TakeReplicas() {
@@ -252,7 +261,8 @@ Task<Result<session::PutReply>> PutOperation::Commit(uint64_t checksum, TimePoin
                              .replicas = std::move(reply->replicas),
                              .lineage = header_.lineage,
                              .relies_on_lineage = reply->relies_on_lineage};
-  if (header_.lineage) OfferSample(services_, MakeSample(services_, header_, object_, checksum));
+  if (header_.lineage && header_.single_replica)
+    OfferSample(services_, MakeSample(services_, header_, object_, checksum));
   co_return session::PutReply{.info = MakeVersionInfo(services_.view.map(), record),
                               .map_epoch = services_.view.map().epoch};
 }
