@@ -11,6 +11,8 @@ import rostrum
 client = rostrum.connect(node=sys.argv[1] if sys.argv[1:] else None)
 with client.subscribe("snapshot/*", group="analysis", copy=False, complete_steps=True) as events:
     for event in events:
+        if event.kind == "lost":  # It may return, so a restart tries it again.
+            raise rostrum.LostError(f"version {event.version} of {event.name} is lost")
         if snapshot := event.object:
             sample = {
                 "features": compute_features(snapshot.data["x"], snapshot.attrs["box_length"]),
