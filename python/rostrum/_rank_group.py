@@ -6,10 +6,12 @@ import atexit
 import contextlib
 import functools
 import time
+from collections.abc import Callable
 from typing import Any, TypeVar
 
 import torch.distributed
 
+from rostrum._interrupts import run_uninterrupted
 from rostrum.errors import Error
 
 _Value = TypeVar("_Value")
@@ -19,11 +21,13 @@ def _is_distributed() -> bool:
     return bool(torch.distributed.is_available() and torch.distributed.is_initialized())
 
 
-@atexit.register
-def _wait_for_collective_threads() -> None:
-    """A Gloo thread takes the GIL to free a collective's tensors, which aborts a finalization."""
-    if _is_distributed():
-        time.sleep(0.1)
+@functools.cache
+def _wait_for_collective_threads_at_exit() -> None:
+    """A Gloo thread takes the GIL to free a collective's tensors, which aborts a finalization.
+
+    A dataset's group keeps its threads even after `destroy_process_group`.
+    """
+    atexit.register(time.sleep, 0.1)
 
 
 @functools.lru_cache(maxsize=1)
@@ -68,10 +72,21 @@ class RankGroup:
     def get_rank(self) -> int:
         return int(torch.distributed.get_rank(self._process_group)) if _is_distributed() else 0
 
+    def run_collectives(self, function: Callable[[], None]) -> BaseException | None:
+        """Like run_uninterrupted. A collective of objects is two calls, which must stay paired."""
+        device = torch.cuda.current_device() if torch.cuda.is_initialized() else -1
+
+        def run_on_device() -> None:
+            with torch.cuda.device(device):  # NCCL uses the device of the calling thread.
+                function()
+
+        return run_uninterrupted(run_on_device)
+
     def gather_values(self, value: _Value) -> list[_Value]:
         """Return the `value` of each rank."""
         values = [value] * self.count_ranks()
         if len(values) > 1:
+            _wait_for_collective_threads_at_exit()
             torch.distributed.all_gather_object(values, value, self._process_group)
         return values
 
@@ -79,6 +94,7 @@ class RankGroup:
         """Return the `value` of rank 0."""
         values, group = [value], self._process_group
         if self.count_ranks() > 1:
+            _wait_for_collective_threads_at_exit()
             source = 0 if group is None else torch.distributed.get_global_rank(group, 0)
             torch.distributed.broadcast_object_list(values, source, group)
         return values[0]
@@ -87,6 +103,14 @@ class RankGroup:
         return self.count_ranks() > 1 and torch.distributed.get_backend() != "mpi"
 
     def agree_on_flag(self, key: str, proposal: bool) -> bool:
-        """Return the first rank's `proposal` for `key`, without waiting for any other rank."""
+        """Return the first rank's `proposal` for `key`, without waiting for any other rank.
+
+        Rank 0 can exit with the store, unless it has read False and so waits in a collective.
+        """
         store = torch.distributed.distributed_c10d._get_default_store()
-        return bool(store.compare_set(f"rostrum/{key}", "", str(proposal)) == b"True")
+        try:
+            return bool(store.compare_set(f"rostrum/{key}", "", str(proposal)) == b"True")
+        except RuntimeError:
+            if proposal:
+                return True
+            raise

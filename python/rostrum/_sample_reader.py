@@ -2,7 +2,10 @@
 
 from __future__ import annotations
 
+import copyreg
 import dataclasses
+import io
+import pickle
 import random
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
@@ -14,7 +17,7 @@ from rostrum._arrays import find_extension_name
 from rostrum._sample_table import SampleKey
 from rostrum._training_state import convert_to_tensor
 from rostrum.client import Client
-from rostrum.errors import Error, LostError, NotFoundError, RetiredError
+from rostrum.errors import Error, InvalidArgumentError, LostError, NotFoundError, RetiredError
 from rostrum.objects import Object
 
 _MAX_READ_BYTES = 64 * 2**20
@@ -66,14 +69,46 @@ class VersionReader:
 class BatchRequest(NamedTuple):
     keys: list[SampleKey]
     seed: int
+    is_replay: bool
+
+
+def _reduce_memoryview(view: memoryview) -> tuple[Any, ...]:
+    return memoryview, (bytearray(view),)
+
+
+def _pickle_samples(pairs: list[tuple[SampleKey, Any]]) -> bytes:
+    """In a worker's shared memory, each of their tensors would keep a file descriptor open."""
+    pickler = pickle.Pickler(buffer := io.BytesIO(), pickle.HIGHEST_PROTOCOL)
+    pickler.dispatch_table = {**copyreg.dispatch_table, memoryview: _reduce_memoryview}
+    try:
+        pickler.dump(pairs)
+    except (pickle.PicklingError, TypeError, AttributeError) as error:
+        raise InvalidArgumentError(
+            f"with drop_last and num_workers, transform must return picklable samples: {error}"
+        ) from error
+    return buffer.getvalue()
+
+
+@dataclasses.dataclass
+class BatchContents:
+    """What has become of each key of a request. It is not a tuple, which `pin_memory` converts."""
+
+    requested_keys: list[SampleKey]
+    is_collated: bool = False
+    # The (key, sample) pairs of a new batch that is not collated. A worker pickles them.
+    spare_samples: list[tuple[SampleKey, Any]] | bytes = dataclasses.field(default_factory=list)
+    omitted_keys: list[SampleKey] = dataclasses.field(default_factory=list)  # By the transform.
+    retired_keys: list[SampleKey] = dataclasses.field(default_factory=list)
+    lost_keys: list[SampleKey] = dataclasses.field(default_factory=list)
+
+    def decode_spare_samples(self) -> list[tuple[SampleKey, Any]]:
+        samples = self.spare_samples
+        return list(pickle.loads(samples)) if isinstance(samples, bytes) else samples
 
 
 class LoadedBatch(NamedTuple):
-    """`batch` is None if it has too few samples. The indexes are those of the request's keys."""
-
-    batch: Any
-    lost_indexes: list[int]
-    omitted_indexes: list[int]  # The version has retired, or the transform has returned None.
+    batch: Any  # The result of `collate`, if `contents.is_collated`.
+    contents: BatchContents
 
 
 @dataclasses.dataclass
@@ -84,28 +119,42 @@ class BatchReader:
     transform: Callable[[Object], Any]
     collate: Callable[[list[Any]], Any]
     skip_lost: bool
-    needs_full_batches: bool
+    full_batch_size: int | None  # With `drop_last`.
 
     def __getitem__(self, request: BatchRequest) -> LoadedBatch:
-        if torch.utils.data.get_worker_info() is not None:
+        is_worker = torch.utils.data.get_worker_info() is not None
+        if is_worker:
             # Which worker loads a batch depends on when its samples arrived.
             torch.default_generator.manual_seed(request.seed)
             random.seed(request.seed)
             np.random.seed(request.seed % 2**32)
-        samples, lost_indexes, omitted_indexes = [], [], []
-        keys = [key[:2] for key in request.keys]
-        map_epoch = min((key[2] for key in request.keys), default=0)
-        for index, version in enumerate(self.reader.read(keys, map_epoch)):
+        contents = BatchContents(request.keys)
+        pairs = self._read_samples(contents)
+        if self.full_batch_size is None:
+            contents.is_collated = bool(pairs)
+        elif is_worker or request.is_replay:
+            # Without a worker, the rank collates all new samples, which keeps their order.
+            contents.is_collated = len(pairs) == self.full_batch_size
+        if contents.is_collated:
+            return LoadedBatch(self.collate([sample for _, sample in pairs]), contents)
+        if not request.is_replay:
+            contents.spare_samples = _pickle_samples(pairs) if is_worker else pairs
+        return LoadedBatch(None, contents)
+
+    def _read_samples(self, contents: BatchContents) -> list[tuple[SampleKey, Any]]:
+        """Return the samples, and add the other requested keys to the lists of `contents`."""
+        pairs, keys = [], contents.requested_keys
+        map_epoch = min((key[2] for key in keys), default=0)
+        versions = self.reader.read([key[:2] for key in keys], map_epoch)
+        for key, version in zip(keys, versions, strict=True):
             if isinstance(version, LostError) and self.skip_lost:
-                lost_indexes.append(index)
+                contents.lost_keys.append(key)
             elif isinstance(version, NotFoundError | RetiredError):
-                omitted_indexes.append(index)
+                contents.retired_keys.append(key)
             elif isinstance(version, Error):
                 raise version
             elif (sample := self.transform(version)) is None:
-                omitted_indexes.append(index)
+                contents.omitted_keys.append(key)
             else:
-                samples.append(sample)
-        is_usable = samples and (len(samples) == len(request.keys) or not self.needs_full_batches)
-        batch = self.collate(samples) if is_usable else None
-        return LoadedBatch(batch, lost_indexes, omitted_indexes)
+                pairs.append((key, sample))
+        return pairs

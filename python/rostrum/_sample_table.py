@@ -7,7 +7,7 @@ import collections
 import itertools
 import secrets
 import threading
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import TypeAlias
 
 from rostrum.errors import InvalidArgumentError
@@ -28,10 +28,13 @@ class SampleTable:
         # some other batch. The ids stay exact as float64.
         self._first_batch_id = (1 + secrets.randbelow(2**20)) * 2**32
         self.batch_count = 0
+        self.has_committed = False
         # The new samples of the uncommitted batches, by batch id.
         self._current_batches: dict[int, list[SampleKey]] = {}
         self._earlier_batches: dict[int, list[SampleKey]] = {}  # Of earlier epochs.
-        self._interned_keys: dict[SampleKey, SampleKey] = {}
+        # By name and version, the samples that no commit has covered under any of their batch ids.
+        # Epochs that commit nothing share this copy of each key.
+        self._uncommitted_keys: dict[tuple[str, int], SampleKey] = {}
         # The samples of earlier epochs that were committed after their return.
         self._late_keys: list[SampleKey] = []
         # The last committed samples, as (batch id, key) in the order of the ids.
@@ -46,7 +49,10 @@ class SampleTable:
         """Return the batch's id."""
         with self._lock:
             batch_id = self._first_batch_id + self.batch_count
-            self._current_batches[batch_id] = new_keys
+            for key in new_keys:
+                if self._uncommitted_keys.get(key[:2]) != key:
+                    self._uncommitted_keys[key[:2]] = key
+            self._current_batches[batch_id] = [self._uncommitted_keys[key[:2]] for key in new_keys]
             self.batch_count += 1
             return batch_id
 
@@ -64,14 +70,25 @@ class SampleTable:
                         "this process; pass the first item of each (batch_id, batch) pair"
                     )
             for batch_id in batch_ids:
-                late_keys = self._earlier_batches.pop(batch_id, [])
-                self._late_keys += late_keys
-                keys = self._current_batches.pop(batch_id, late_keys)
+                is_late = batch_id in self._earlier_batches
+                batches = self._earlier_batches if is_late else self._current_batches
+                keys = [
+                    key
+                    for key in batches.pop(batch_id, [])
+                    if self._uncommitted_keys.pop(key[:2], None)
+                ]
+                if is_late:
+                    self._late_keys += keys
                 index = bisect.bisect(self._window, (batch_id,))
                 self._window[index:index] = [(batch_id, key) for key in keys]
+            self.has_committed = True
+            self.commit_skipped_keys()
+            self._trim_window()
+
+    def commit_skipped_keys(self) -> None:
+        with self._lock:
             self._due_acknowledgements |= self._skipped_keys
             self._skipped_keys.clear()
-            self._trim_window()
 
     def set_stream_ended(self, has_stream_ended: bool) -> None:
         """No replay follows the end of a closed stream, so the window then keeps nothing."""
@@ -93,13 +110,7 @@ class SampleTable:
     def begin_epoch(self) -> list[SampleKey]:
         """Return the uncommitted samples of the previous epoch, whose batch ids stay valid."""
         with self._lock:
-            # Epochs that commit nothing then share one copy of each key.
-            for keys in self._current_batches.values():
-                keys[:] = [self._interned_keys.get(key, key) for key in keys]
-            returned_keys = list(
-                itertools.chain(*self._current_batches.values(), self._skipped_keys)
-            )
-            self._interned_keys = {key: key for key in returned_keys}
+            returned_keys = [*self._list_current_keys(), *self._skipped_keys]
             self._earlier_batches |= self._current_batches
             self._current_batches.clear()
             self._skipped_keys.clear()
@@ -107,7 +118,11 @@ class SampleTable:
 
     def has_uncommitted_keys(self) -> bool:
         with self._lock:
-            return any(self._current_batches.values()) or bool(self._skipped_keys)
+            return self.has_uncommitted_batches() or bool(self._skipped_keys)
+
+    def has_uncommitted_batches(self) -> bool:
+        with self._lock:
+            return any(self._list_current_keys())
 
     def has_late_keys(self) -> bool:
         return bool(self._late_keys)
@@ -127,6 +142,7 @@ class SampleTable:
                 (batch_id, key)
                 for batch_id, keys in reversed(self._current_batches.items())
                 for key in reversed(keys)
+                if key[:2] in self._uncommitted_keys
             )
             entries += reversed(list(itertools.islice(uncommitted_entries, self._window_size)))
         entries.sort(key=lambda entry: entry[0])
@@ -135,8 +151,15 @@ class SampleTable:
     def discard_keys(self, is_obsolete: Callable[[SampleKey], bool]) -> None:
         with self._lock:
             self._window = [entry for entry in self._window if not is_obsolete(entry[1])]
-            for keys in self._current_batches.values():
+            for keys in (*self._current_batches.values(), *self._earlier_batches.values()):
                 keys[:] = itertools.filterfalse(is_obsolete, keys)
+            for key in list(filter(is_obsolete, self._uncommitted_keys.values())):
+                del self._uncommitted_keys[key[:2]]
+
+    def _list_current_keys(self) -> Iterator[SampleKey]:
+        """Yield the uncommitted samples of this epoch's batches."""
+        keys = itertools.chain.from_iterable(self._current_batches.values())
+        return (key for key in keys if key[:2] in self._uncommitted_keys)
 
     def _trim_window(self) -> None:
         kept_count = 0 if self._has_stream_ended else self._window_size

@@ -2,56 +2,27 @@
 
 from __future__ import annotations
 
-import collections
-import dataclasses
-import enum
 import functools
-import itertools
 import operator
-import random
-import threading
+import os
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any, NamedTuple, SupportsIndex
+from typing import Any, SupportsIndex
 
 import torch.utils.data
 
-from rostrum._rank_group import RankGroup, describe_rank_failure
-from rostrum._round_planner import RankReport, RoundPlanner, is_in_backlog
-from rostrum._sample_reader import BatchReader, BatchRequest, LoadedBatch, VersionReader, get_arrays
-from rostrum._sample_table import SampleKey, SampleTable
+from rostrum._batch_scheduler import BatchScheduler, Epoch
+from rostrum._batch_source import BatchOptions, BatchSource
+from rostrum._rank_group import RankGroup
+from rostrum._round_planner import RoundPlanner
+from rostrum._sample_reader import BatchReader, VersionReader, get_arrays
 from rostrum.client import Client
-from rostrum.errors import Error, InvalidArgumentError
+from rostrum.errors import InvalidArgumentError
 from rostrum.objects import Object
 
 _COMMIT_USAGE = (
     "commit takes the ids of the trained batches. Since release 0.4, load_batches yields pairs: "
     "write `for batch_id, batch in dataset.load_batches(...)` and `dataset.commit([batch_id])`"
 )
-
-
-class _PlannedBatch(NamedTuple):
-    keys: list[SampleKey]
-    is_replay: bool = False
-
-    def get_new_keys(self) -> list[SampleKey]:
-        return [] if self.is_replay else self.keys
-
-
-class _LoadOutcome(enum.Enum):
-    LOADED = enum.auto()
-    EMPTY = enum.auto()
-    OBSOLETE_PLAN = enum.auto()  # After a rollback, a late commit or the start of an epoch.
-
-
-@dataclasses.dataclass(frozen=True)
-class _BatchOptions:
-    batch_size: int
-    idle_timeout: float | None
-    shuffle: bool
-    collate: Callable[[list[Any]], Any]
-    drop_last: bool
-    worker_seed: int
-    loader_options: dict[str, Any]
 
 
 def _check_count(parameter: str, value: Any, minimum: int) -> int:
@@ -74,9 +45,9 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
     After each batch of new samples come `replay_count` batches that are drawn at random from the
     rank's last `window` samples. A lost version raises LostError, unless `skip_lost` is set.
     Rolled-back samples are dropped. With `complete_steps`, a sample waits until its step is
-    complete, and is acknowledged unread if that never happens.
+    complete. If a later step completes instead, it is acknowledged unread, and a warning is logged.
 
-    A pickled copy starts from the group's acknowledgements, as a restarted process does.
+    A pickled or forked copy starts from the group's acknowledgements, as a new process does.
     """
 
     def __init__(
@@ -106,14 +77,12 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         self._create_planner = functools.partial(
             RoundPlanner, client, pattern, group, self._ranks, seed, complete_steps
         )
-        self._reset_progress()
+        # By process id. A forked child starts its own, and leaves that of its parent untouched.
+        self._schedulers: dict[int, BatchScheduler] = {}
+        self._get_scheduler()  # It checks the arguments.
 
     def __getstate__(self) -> dict[str, Any]:
-        return vars(self) | dict.fromkeys(["_planner", "_sample_table", "_fetch_lock"])
-
-    def __setstate__(self, state: dict[str, Any]) -> None:
-        self.__dict__ = state
-        self._reset_progress()
+        return vars(self) | {"_schedulers": {}}
 
     def __getitem__(self, key: tuple[str, int]) -> Any:
         return self._transform(self._client.get(*key))
@@ -122,6 +91,16 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         raise TypeError(
             "a stream has no length; iterate over load_batches(), which creates the DataLoader"
         )
+
+    @property
+    def retired_count(self) -> int:
+        """The number of this rank's samples that have retired between their listing and read."""
+        return self._get_scheduler().retired_count
+
+    @property
+    def incomplete_count(self) -> int:
+        """On rank 0, the number of versions that `complete_steps` has acknowledged unread."""
+        return self._get_scheduler().planner.incomplete_count
 
     def load_batches(
         self,
@@ -140,9 +119,9 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         It ends on all ranks together, when the remaining versions cannot fill a batch on every rank
         and the stream is closed or `idle_timeout` seconds have passed. Those stay unacknowledged.
 
-        `shuffle` overrides the dataset's setting. With `drop_last`, a batch that lacks a retired or
-        lost sample is filled again instead of being yielded. `loader_options` are those of
-        DataLoader, such as `num_workers`. Batches arrive in order, whatever `in_order` is.
+        `shuffle` overrides the dataset's setting. With `drop_last`, a batch that lacks an omitted,
+        retired or lost sample is filled with later ones. `loader_options` are those of DataLoader,
+        such as `num_workers`, but `in_order` has no effect.
         """
         batch_size = _check_count("batch_size", batch_size, 1)
         for option in {"sampler", "batch_sampler"} & loader_options.keys():
@@ -151,7 +130,7 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         loader_options.pop("in_order", None)
         loader_options.setdefault("persistent_workers", bool(loader_options.get("num_workers")))
         self._ranks.create_private_group()
-        options = _BatchOptions(
+        options = BatchOptions(
             batch_size,
             idle_timeout,
             self._shuffle if shuffle is None else shuffle,
@@ -175,159 +154,31 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
             checked_ids = [operator.index(batch_id) for batch_id in batch_ids]
         except TypeError as error:
             raise TypeError(f"{error}: {_COMMIT_USAGE}") from error
-        self._sample_table.record_commit(checked_ids)
-        self._sample_table.flush_acknowledgements(self._planner.acknowledge_samples)
+        self._get_scheduler().commit_batches(checked_ids)
 
-    def _reset_progress(self) -> None:
-        self._planner = self._create_planner()
-        self._sample_table = SampleTable(self._window_size)
-        self._fetch_lock = threading.Lock()
-        self._random = random.Random(self._seed)
-        self._planned_batches = collections.deque[_PlannedBatch]()
-        self._returned_keys: list[SampleKey] = []
-        self._rollback_count: int | None = None
-        self._deletion_epoch = 0
-
-    def _begin_epoch(self, options: _BatchOptions) -> bool:
-        """Return whether the epoch can have a batch."""
-        if self._planner.is_epoch_empty(options.batch_size):
-            return False
-        self._returned_keys += self._sample_table.begin_epoch()
-        return True
-
-    def _plan_round(self, options: _BatchOptions) -> collections.deque[_PlannedBatch]:
-        """Replace the rest of the plan, on all ranks. No batches mean the end of the epoch."""
-        sample_table, old_plan, batch_size = (
-            self._sample_table,
-            self._planned_batches,
-            options.batch_size,
-        )
-        report = RankReport(
-            self._returned_keys,
-            [key for batch in old_plan for key in batch.get_new_keys()],
-            sample_table.take_late_keys(),
-            sample_table.has_uncommitted_keys(),
-            self._rollback_count,
-        )
-        self._planned_batches = plan = collections.deque[_PlannedBatch]()
-        self._returned_keys = []
-        self._planner.exchange_reports(report, options.shuffle)
-
-        def plan_replays(window: collections.deque[SampleKey], batch_count: int) -> None:
-            for _ in range(batch_count):
-                keys = self._random.choices(window, k=batch_size) if window else []
-                plan.append(_PlannedBatch(keys, is_replay=True))
-
-        if due_replays := list(itertools.takewhile(lambda batch: batch.is_replay, old_plan)):
-            plan_replays(sample_table.copy_window(), len(due_replays))
-            return plan
-        share = self._planner.wait_for_round(batch_size, options.shuffle, options.idle_timeout)
-        if self._rollback_count is None:
-            self._rollback_count = share.initial_rollback_count
-        if share.deletion_epoch != self._deletion_epoch:
-            self._deletion_epoch = share.deletion_epoch
-            sample_table.discard_keys(lambda key: key[2] < share.deletion_epoch)
-        sample_table.set_stream_ended(share.has_stream_ended)
-        if share.has_stream_ended:
-            sample_table.flush_acknowledgements(self._planner.acknowledge_samples)
-        window = sample_table.copy_window()
-        for start in range(0, len(share.keys), batch_size):
-            plan.append(_PlannedBatch(share.keys[start : start + batch_size]))
-            window.extend(plan[-1].keys)
-            plan_replays(window, self._replay_count)
-        return plan
-
-    def _list_requests(
-        self, plan: Iterable[_PlannedBatch], options: _BatchOptions
-    ) -> list[BatchRequest]:
-        """A batch's seed depends on its index among this rank's batches, and not on its round."""
-        seeds = options.worker_seed, self._ranks.get_rank()
-        return [
-            BatchRequest(batch.keys, hash((*seeds, index)) % 2**63)
-            for index, batch in enumerate(plan, self._sample_table.batch_count)
-        ]
-
-    def _load_round(
-        self, plan: collections.deque[_PlannedBatch], loaded_batches: Iterator[LoadedBatch]
-    ) -> Iterator[tuple[int, Any]]:
-        """Yield each batch once every rank has loaded its own. End if the plan is obsolete."""
-        while plan and plan is self._planned_batches:
-            try:
-                batch, lost_indexes, omitted_indexes = next(loaded_batches)
-                outcome = _LoadOutcome.EMPTY if batch is None else _LoadOutcome.LOADED
-                if self._handle_rollback() or self._sample_table.has_late_keys():
-                    outcome = _LoadOutcome.OBSOLETE_PLAN
-            except Exception as error:
-                self._ranks.gather_values(describe_rank_failure(error))
-                raise
-            outcomes = self._gather_outcomes(outcome)
-            if _LoadOutcome.OBSOLETE_PLAN in outcomes:
-                return
-            is_yielded = outcomes == {_LoadOutcome.LOADED}
-            if plan[0].is_replay:
-                new_keys = []
-            else:
-                # A yielded batch includes its omitted samples, so that its commit covers them.
-                new_keys = self._skip_keys(
-                    plan[0].keys, lost_indexes, [] if is_yielded else omitted_indexes
-                )
-                if not is_yielded and self._has_remaining_keys(new_keys):
-                    plan[0] = _PlannedBatch(new_keys)
-                    return  # The next round divides them again.
-            plan.popleft()
-            if is_yielded:
-                yield self._sample_table.record_batch(new_keys), batch
-
-    def _skip_keys(
-        self, keys: list[SampleKey], lost_indexes: list[int], omitted_indexes: list[int]
-    ) -> list[SampleKey]:
-        """Return the keys at the other indexes."""
-        self._sample_table.record_skipped_keys(
-            (keys[index] for index in lost_indexes), are_lost=True
-        )
-        self._sample_table.record_skipped_keys(
-            (keys[index] for index in omitted_indexes), are_lost=False
-        )
-        skipped_indexes = {*lost_indexes, *omitted_indexes}
-        return [key for index, key in enumerate(keys) if index not in skipped_indexes]
-
-    def _has_remaining_keys(self, keys: list[SampleKey]) -> bool:
-        return any(self._ranks.gather_values(bool(keys)))
-
-    def _gather_outcomes(self, outcome: _LoadOutcome) -> set[Any]:
-        """Return the outcomes of all ranks, or raise another rank's error."""
-        outcomes: list[Any] = self._ranks.gather_values(outcome)
-        for other in outcomes:
-            if isinstance(other, Error):
-                raise other
-        return {
-            _LoadOutcome.OBSOLETE_PLAN if isinstance(other, RankReport) else other
-            for other in outcomes
-        }
-
-    def _handle_rollback(self) -> bool:
-        """After a rollback, remove its samples from the window, and return True."""
-        rollback_count = self._planner.get_run().rollback_count
-        if rollback_count == self._rollback_count:
-            return False
-        backlog = self._planner.list_backlog()
-        self._sample_table.discard_keys(lambda key: not is_in_backlog(key, backlog))
-        self._rollback_count = rollback_count
-        return True
-
-
-def _keep_batch(batch: LoadedBatch) -> LoadedBatch:
-    return batch
+    def _get_scheduler(self) -> BatchScheduler:
+        process_id = os.getpid()
+        if process_id not in self._schedulers:
+            scheduler = BatchScheduler(
+                self._create_planner(),
+                self._ranks,
+                self._window_size,
+                self._replay_count,
+                self._seed,
+            )
+            self._schedulers.setdefault(process_id, scheduler)
+        return self._schedulers[process_id]
 
 
 class BatchLoader:
     """The result of `StreamDataset.load_batches`. Each `iter()` begins an epoch."""
 
-    def __init__(self, dataset: StreamDataset, options: _BatchOptions) -> None:
+    def __init__(self, dataset: StreamDataset, options: BatchOptions) -> None:
         self.dataset = dataset
         self._options = options
-        self._requests: list[BatchRequest] = []  # Of the current round.
-        self._loader = self._create_loader()
+        # By process id. A forked child must neither use nor stop the workers of its parent.
+        self._sources: dict[int, BatchSource] = {}
+        self._get_source()  # It checks the options.
 
     def __reduce__(self) -> tuple[Any, ...]:
         return BatchLoader, (self.dataset, self._options)
@@ -336,33 +187,18 @@ class BatchLoader:
         self.dataset._ranks.create_private_group()
         return _EpochIterator(self)
 
-    def _create_loader(self) -> Any:
-        dataset, options = self.dataset, self._options
-        reader = BatchReader(
-            VersionReader(dataset._client),
-            dataset._transform,
-            options.collate,
-            dataset._skip_lost,
-            options.drop_last,
-        )
-        return torch.utils.data.DataLoader(
-            reader,
-            batch_size=None,
-            sampler=self._requests,
-            collate_fn=_keep_batch,
-            # Each round would otherwise draw a seed from the generator of the training.
-            generator=torch.Generator().manual_seed(options.worker_seed),
-            **options.loader_options,
-        )
-
-    def _generate_batches(self) -> Iterator[tuple[int, Any]]:
-        while plan := self.dataset._plan_round(self._options):
-            self._requests[:] = self.dataset._list_requests(plan, self._options)
-            try:
-                yield from self.dataset._load_round(plan, iter(self._loader))
-            except RuntimeError:
-                self._loader = self._create_loader()  # A persistent worker may have died.
-                raise
+    def _get_source(self) -> BatchSource:
+        dataset, options, process_id = self.dataset, self._options, os.getpid()
+        if process_id not in self._sources:
+            reader = BatchReader(
+                VersionReader(dataset._client),
+                dataset._transform,
+                options.collate,
+                dataset._skip_lost,
+                options.batch_size if options.drop_last else None,
+            )
+            self._sources.setdefault(process_id, BatchSource(reader, options))
+        return self._sources[process_id]
 
 
 class _EpochIterator:
@@ -370,21 +206,11 @@ class _EpochIterator:
 
     def __init__(self, loader: BatchLoader) -> None:
         self._loader = loader
-        self._batches: Iterator[tuple[int, Any]] | None = None
+        self._epoch = Epoch()
 
     def __iter__(self) -> _EpochIterator:
         return self
 
     def __next__(self) -> tuple[int, Any]:
         loader = self._loader
-        with loader.dataset._fetch_lock:
-            if self._batches is None:
-                can_have_batch = loader.dataset._begin_epoch(loader._options)
-                self._batches = loader._generate_batches() if can_have_batch else iter(())
-            try:
-                return next(self._batches)
-            except StopIteration:
-                raise
-            except BaseException:
-                self._batches = loader._generate_batches()
-                raise
+        return loader.dataset._get_scheduler().take_batch(self._epoch, loader._get_source())

@@ -74,6 +74,10 @@ class Training:
         batches = (self.client.get("trained", version).data.tolist() for version in versions)
         return [sample for batch in batches for sample in batch]
 
+    def count_optimizer_steps(self):
+        """Adam's state shows how many steps the saved model has learned from."""
+        return int(self.client.get("model").data["state['optimizer']['state'][0]['step']"])
+
     def check_committed_samples(self, expected_samples):
         ranges = self.client.list_unacknowledged("reduced/*", "training").ranges
         remaining_samples = [
@@ -103,6 +107,18 @@ def test_loop_commits_its_trained_samples(training, heading, rank_count, committ
     training.check_committed_samples(samples[:committed_count])
 
 
+@pytest.mark.parametrize(
+    ("heading", "rank_count", "step_count"),
+    [("Gradient accumulation", 1, 2), ("DistributedDataParallel", 2, 5)],
+)
+def test_restarted_loop_continues_the_saved_model(training, heading, rank_count, step_count):
+    code = get_example(heading)
+    training.run_example(re.sub(r"( +)dataset\.commit\(.*", r"\g<0>\n\1break", code), rank_count)
+    assert training.count_optimizer_steps() == 1
+    training.run_example(code, rank_count)
+    assert training.count_optimizer_steps() == step_count
+
+
 def test_lightning_commits_no_prefetched_batch_and_resumes(training):
     code = LIGHTNING_PATCH + get_example("Lightning")
     training.run_example(code.replace("max_epochs=4", "max_epochs=2, accumulate_grad_batches=2"))
@@ -110,10 +126,11 @@ def test_lightning_commits_no_prefetched_batch_and_resumes(training):
     assert len(samples) == 24
     training.check_committed_samples(samples)
 
-    training.run_example(code.replace("batch_size=4)", "batch_size=4), ckpt_path='model.ckpt'"))
+    training.run_example(code)
     samples = training.list_trained_samples()
     assert len(samples) == 40
     training.check_committed_samples(samples)
+    assert training.count_optimizer_steps() == 4 + 4
 
 
 def test_lightning_trains_each_sample_once_on_two_ranks(training):

@@ -360,7 +360,10 @@ class DatasetTest(ClientTestCase):
         dataset = self.create_dataset()
         (batch_id, _), *_ = dataset.load_batches(4, idle_timeout=0)
         failure = {"attribute": "acknowledge_samples", "side_effect": rostrum.UnavailableError}
-        with mock.patch.object(dataset._planner, **failure), self.assertRaises(rostrum.Error):
+        with (
+            mock.patch.object(dataset._get_scheduler().planner, **failure),
+            self.assertRaises(rostrum.Error),
+        ):
             dataset.commit([batch_id])
         dataset.commit([batch_id])
         assert self.list_unacknowledged() == list(range(4, 24))
@@ -502,6 +505,58 @@ class DatasetTest(ClientTestCase):
         assert list_steps(pairs) == [step for step in range(20) if step % 5]
         dataset.commit(batch_id for batch_id, _ in pairs)
         assert self.list_unacknowledged() == [21, 22, 23]
+
+    def test_drop_last_completes_a_short_batch_of_workers(self):
+        def omit_step(sample):
+            return None if sample.step == 1 else (sample.step, sample.data)
+
+        batches = self.create_dataset(omit_step).load_batches(
+            5,
+            idle_timeout=0,
+            drop_last=True,
+            num_workers=1,
+            collate_fn=lambda pairs: [*dict(pairs)],
+        )
+        steps = [step for _, batch in batches for step in batch]
+        assert sorted(steps) == [0, *range(2, 21)]
+
+    def test_sample_that_retires_before_its_read_is_reported(self):
+        dataset = self.create_dataset()
+        batches = iter(dataset.load_batches(4, idle_timeout=0))
+        next(batches)
+        self.client.retire(f"{self.name}/0", 6)
+        with self.assertLogs("rostrum.torch", "WARNING") as logs:
+            assert next(batches)[1].tolist() == [4, 6, 7]
+        assert f'version 6 of "{self.name}/0"' in logs.output[0]
+        assert dataset.retired_count == 1
+
+    def test_discarded_incomplete_step_is_reported(self):
+        self.recreate_stream([])
+        run = self.client.begin_run(self.name, name_count=2)
+        for rank, step in [(0, 1), (0, 2), (1, 2)]:
+            self.client.put(f"{self.name}/{rank}", b"", step=step, run=run.id)
+        self.client.close_stream(self.name)
+        dataset = self.create_dataset(complete_steps=True)
+        with self.assertLogs("rostrum.torch", "WARNING") as logs:
+            assert list_steps(dataset.load_batches()) == [2, 2]
+        assert f'version 1 of "{self.name}/0"' in logs.output[0]
+        assert dataset.incomplete_count == 1
+
+    def test_last_omitted_samples_retire_only_if_the_loop_commits(self):
+        self.client.close_stream(self.name)
+        dataset = self.create_dataset(lambda sample: sample.step if sample.step < 4 else None)
+        assert list_steps(dataset.load_batches(4)) == [0, 1, 2, 3]
+        assert self.list_unacknowledged() == list(range(24))
+        for batch_id, _ in dataset.load_batches(4):
+            dataset.commit([batch_id])
+        assert self.list_unacknowledged() == []
+
+    def test_window_ignores_a_later_commit_of_the_same_samples(self):
+        dataset = self.create_dataset(window=4, replay_count=0)
+        batches = dataset.load_batches(4, idle_timeout=0)
+        for batch_id, _ in [*batches, *batches]:
+            dataset.commit([batch_id])
+        assert self.list_unacknowledged() == list(range(20, 24))
 
     def draw_in_training(self, puts_per_step, **options):
         """Return the random numbers of the transform and of the loop."""

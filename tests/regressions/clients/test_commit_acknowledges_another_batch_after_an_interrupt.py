@@ -1,18 +1,4 @@
-"""After an interrupted `next`, a batch id arrives with another batch, and untrained samples retire.
-
-Trigger: `num_workers=2`. A loop ends early, so the workers still prefetch. The next epoch's first
-`next` waits for them, and a signal handler raises meanwhile (SIGINT to the training process, or an
-alarm). The program calls `next` again.
-
-Cause: BatchLoader._generate_batches (python/rostrum/_stream_dataset.py) replaces the DataLoader
-only after a RuntimeError. After any other exception from `iter(self._loader)`, the persistent
-workers still owe their replies to that reset, so the next reset counts two replies of one worker
-and ends before the other has sent its old batches. The DataLoader takes such a batch for the new
-one with the same index. LoadedBatch does not carry its keys, so `_load_round` records the keys of
-the plan for it.
-"""
-
-import pytest
+"""After an interrupt while a new epoch waits for busy workers, each id has its own batch."""
 
 from torch_programs import put_samples, run_torch_script
 
@@ -64,6 +50,5 @@ def check_retired_samples(cluster, stream, is_interrupted):
     )
 
 
-@pytest.mark.xfail(strict=False)
 def test_only_trained_samples_retire(shared_cluster, stream):
     check_retired_samples(shared_cluster, stream, is_interrupted=True)

@@ -1,16 +1,4 @@
-"""A forked process accepts the batch id of another process, and retires a different batch.
-
-Trigger: the dataset is created before a fork, as with Lightning's `ddp_fork` and `ddp_notebook`,
-`start_processes(start_method="fork")`, or a supervisor that forks each attempt. One process then
-commits an id that another has yielded. Here an attempt saves its id with the model and crashes
-after its commit, and the next attempt repeats that commit after it has fetched its first batch.
-
-Cause: SampleTable.__init__ (python/rostrum/_sample_table.py) draws `_first_batch_id` once, and a
-fork copies it, so all children give the same ids to different batches. Only `__setstate__` resets
-the table.
-"""
-
-import pytest
+"""A dataset from before a fork refuses the batch ids of another process."""
 
 from torch_programs import put_samples, run_torch_script
 
@@ -53,6 +41,5 @@ def check_foreign_id(cluster, stream, is_inherited):
     assert (outcome, retained_steps) == ("refused", [3, 4, 5, 6]), "only 1 and 2 were trained"
 
 
-@pytest.mark.xfail(strict=False)
 def test_id_of_another_process_is_refused(shared_cluster, stream):
     check_foreign_id(shared_cluster, stream, is_inherited=True)

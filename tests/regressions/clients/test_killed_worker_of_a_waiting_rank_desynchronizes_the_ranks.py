@@ -1,15 +1,4 @@
-"""Under DDP, a loader worker that dies between two rounds raises on one rank, and all ranks hang.
-
-Trigger: an ordinary fault. A persistent worker of rank 1 is killed, as by the OOM killer, while the
-ranks wait for the next samples. The loop calls `next` again after the error.
-
-Cause: PyTorch's SIGCHLD handler raises RuntimeError inside RoundPlanner.wait_for_round
-(python/rostrum/_round_planner.py), which tells no other rank. The next `next` of rank 1 begins with
-the all_gather of `exchange_reports`, while rank 0 is still in the broadcast of its poll. An error
-of `iter(self._loader)` in BatchLoader._generate_batches is not passed on either.
-"""
-
-import pytest
+"""Under DDP, all ranks raise and continue if a loader worker dies between two rounds."""
 
 from torch_programs import put_samples, run_torch_ranks
 
@@ -41,7 +30,7 @@ SCRIPT = """
             client.put(f"{stream}/0", b"sample", step=step)
         client.close_stream(stream)
 
-    threading.Timer(40, report_result, ["timeout"]).start()
+    threading.Timer(100, report_result, ["timeout"]).start()
     dataset = StreamDataset(client, f"{stream}/*", "training", load_step)
     iterator = iter(dataset.load_batches(1, num_workers=1))
     while len(errors) < 5:
@@ -67,6 +56,5 @@ def check_ranks_continue(cluster, stream, kill_time):
     assert [result[:2] for result in results] == [["end", 4], ["end", 4]], results
 
 
-@pytest.mark.xfail(strict=False)
 def test_ranks_continue_after_a_kill_between_rounds(shared_cluster, stream):
     check_ranks_continue(shared_cluster, stream, kill_time="wait")

@@ -1,14 +1,4 @@
-"""A restarted training loop of docs/pytorch.md replaces the trained model with an untrained one.
-
-Trigger: an ordinary fault, or the next job. The trainer is started a second time.
-
-Cause: no loop of the page loads its saved state (`get_state`, or `ckpt_path` for Lightning). The
-second process skips the committed samples, which have retired, trains a new random model, and
-publishes it as the latest `model`. With the tutorial's `keep_last=1` that also retires the only
-model that has learned from them.
-"""
-
-import pytest
+"""A restarted training loop of docs/pytorch.md continues the saved model."""
 
 from manual_programs import find_python_with, read_code_block, start_program
 
@@ -45,7 +35,6 @@ def count_learned_batches(start_cluster, directory, has_crash):
     return int((directory / "step_count").read_text())
 
 
-@pytest.mark.xfail(strict=False)
 def test_restarted_loop_continues_the_saved_model(start_cluster, tmp_path):
     assert count_learned_batches(start_cluster, tmp_path, has_crash=True) == BATCH_COUNT, (
         "all samples have retired, so the latest model must have learned from every batch"

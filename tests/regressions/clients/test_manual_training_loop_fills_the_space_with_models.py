@@ -1,14 +1,4 @@
-"""The training loops of docs/pytorch.md stop for good, because their models fill the space.
-
-Trigger: plain use. The page's three blocks run as written, with a layer of 1 MB and more samples.
-
-Cause: every loop calls `put_state(client, "model", ...)` for each batch, but the page never
-declares the stream `model`. An undeclared stream keeps every version. Once the space is full the
-trainer raises BackpressureError, and the first `create_stream("model", keep_last=1)` is refused.
-The tutorial and examples/lammps do declare that stream.
-"""
-
-import pytest
+"""The training loops of docs/pytorch.md retain only their latest model."""
 
 from manual_programs import find_python_with, read_code_block, read_last_log_line, start_program
 
@@ -37,7 +27,6 @@ def run_plain_loop(start_cluster, directory, declares_model_stream):
     return None if exit_code == 0 else read_last_log_line(directory, "train.py")
 
 
-@pytest.mark.xfail(strict=False)
 def test_plain_loop_trains_on_every_sample(start_cluster, tmp_path):
     error = run_plain_loop(start_cluster, tmp_path, declares_model_stream=False)
     assert error is None, "50 batches with a training state of 3 MB must fit in 83 MB"

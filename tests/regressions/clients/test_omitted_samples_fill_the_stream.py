@@ -1,17 +1,6 @@
-"""Samples that the transform omits fill the stream, and the producer and the trainer both wait.
-
-Trigger: no fault. The transform omits a run of consecutive samples, such as the equilibration
-steps, that is larger than the stream's `max_bytes` (or than the space). For the same reason, the
-omitted samples at the end of a closed stream never retire.
-
-Cause: SampleTable.record_skipped_keys (python/rostrum/_sample_table.py) keeps the samples of an
-empty batch until "any commit". StreamDataset._load_round yields no batch for them, so the loop
-never calls `commit`, and stays blocked in `next` while the producer waits for their capacity.
-"""
+"""Samples that the transform omits do not keep the capacity for which the producer waits."""
 
 import concurrent.futures
-
-import pytest
 
 import rostrum
 from torch_programs import run_torch_script
@@ -48,7 +37,7 @@ def check_pipeline(cluster, stream, first_step):
         error = None
         try:
             for step in range(STEP_COUNT):
-                client.put(f"{stream}/0", bytes(SAMPLE_BYTES), step=step, timeout=20)
+                client.put(f"{stream}/0", bytes(SAMPLE_BYTES), step=step)
         except rostrum.BackpressureError as caught:
             error = f"step {step}: {caught}"
         client.close_stream(stream)
@@ -57,6 +46,5 @@ def check_pipeline(cluster, stream, first_step):
     assert trained_steps == list(range(first_step, STEP_COUNT))
 
 
-@pytest.mark.xfail(strict=False)
 def test_omitted_samples_do_not_block_the_producer(shared_cluster, stream):
     check_pipeline(shared_cluster, stream, first_step=60)

@@ -1,16 +1,4 @@
-"""A transform that omits 10% of the samples at random omits all of them, and they retire.
-
-Trigger: no fault. `num_workers > 0`, a transform that draws a random number to subsample, and a
-batch that is not yielded: any short one with `drop_last=True`, or an empty one with `batch_size=1`.
-
-Cause: StreamDataset._list_requests (python/rostrum/_stream_dataset.py) derives each request's seed
-from `SampleTable.batch_count`, which counts only yielded batches. After a dropped batch, the next
-round uses the same seed for other samples, so the transform omits the same position again, until
-the backlog is empty. `_skip_keys` records each of them, and the next commit acknowledges them all.
-Within a round the index does advance, so the seeds also depend on where a round ends.
-"""
-
-import pytest
+"""A batch that is not yielded advances the seed of the workers, like any other."""
 
 from torch_programs import put_samples, run_torch_ranks, run_torch_script
 
@@ -71,7 +59,6 @@ def check_subsampling(cluster, stream, rank_count=1, batch_size=8, **loader_opti
     )
     trained_steps = [step for steps in steps_by_rank for step in steps]
     retired_count = SAMPLE_COUNT - len(list(client.list_versions(f"{stream}/*")))
-    # The expected share is 90%, or about 80% if a refill calls the transform again.
     assert len(trained_steps) >= retired_count / 2, (
         f"{retired_count} of {SAMPLE_COUNT} samples have retired, but {len(trained_steps)} were "
         "trained, although the transform keeps 90%"
@@ -79,12 +66,10 @@ def check_subsampling(cluster, stream, rank_count=1, batch_size=8, **loader_opti
     assert len(trained_steps) >= SAMPLE_COUNT / 2
 
 
-@pytest.mark.xfail(strict=False)
 def test_transform_that_keeps_most_samples_trains_most(shared_cluster, stream):
     check_subsampling(shared_cluster, stream, num_workers=2, drop_last=True)
 
 
-@pytest.mark.xfail(strict=False)
 def test_ranks_with_single_samples_train_most(shared_cluster, stream):
     check_subsampling(shared_cluster, stream, rank_count=2, batch_size=1, num_workers=1)
 
@@ -97,6 +82,5 @@ def check_noise(cluster, stream, omitted_steps):
     assert backlog_noise == streamed_noise, "the random numbers depend on the arrival times"
 
 
-@pytest.mark.xfail(strict=False)
 def test_random_numbers_after_an_omitted_sample_do_not_depend_on_arrival(shared_cluster, stream):
     check_noise(shared_cluster, stream, omitted_steps=[1])

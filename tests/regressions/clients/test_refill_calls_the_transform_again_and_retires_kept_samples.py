@@ -1,16 +1,4 @@
-"""With `drop_last=True`, samples that the transform has returned are dropped and retire untrained.
-
-Trigger: no fault, and no worker. `batch_size=64, drop_last=True`, and a transform that omits 10% of
-the samples at random. About 1% are trained, and the commit retires nearly all.
-
-Cause: StreamDataset._load_round (python/rostrum/_stream_dataset.py) discards the loaded samples of
-a short batch and returns their keys to the planner, so the transform decides on each of them again.
-A batch is yielded only if 64 decisions in a row keep their sample, and each attempt omits six more
-samples, which the next commit acknowledges. Under DDP, one rank's short batch does so on all ranks.
-This remains once the workers' seeds advance (see the test of a random transform with workers).
-"""
-
-import pytest
+"""With `drop_last=True`, a sample that the transform has returned is trained or retained."""
 
 from torch_programs import put_samples, run_torch_script
 
@@ -54,6 +42,5 @@ def check_kept_samples(cluster, stream, repeats_first_decision):
     )
 
 
-@pytest.mark.xfail(strict=False)
 def test_kept_samples_are_trained_or_retained(shared_cluster, stream):
     check_kept_samples(shared_cluster, stream, repeats_first_decision=False)

@@ -1,14 +1,6 @@
-"""A sample that is committed under two batch ids fills the window twice, and retires inside it.
-
-Trigger: a loop commits after every second epoch, so each sample has an id from both epochs. With 8
-samples and `window=8`, all 8 retire at that commit, and the later replay batches lack them.
-
-Cause: SampleTable.record_commit (python/rostrum/_sample_table.py) inserts a key once for each id,
-and SampleTable._trim_window acknowledges it when its first entry leaves.
-"""
+"""A sample that is committed under two batch ids enters the window once."""
 
 import numpy as np
-import pytest
 
 from client_programs import run_system_script
 from consumer_groups import GROUP, list_live_versions
@@ -34,6 +26,5 @@ def count_retained_samples(start_cluster, epoch_count):
     return len(list_live_versions(client, "sample/*"))
 
 
-@pytest.mark.xfail(strict=False)
 def test_samples_in_the_window_stay_after_a_commit_of_two_epochs(start_cluster):
     assert count_retained_samples(start_cluster, epoch_count=2) == SAMPLE_COUNT

@@ -1,18 +1,7 @@
-"""Under DDP, a slower rank crashes in an epoch after the stream's end, once rank 0 has exited.
-
-Trigger: no fault. `for epoch in range(n)` outlasts a closed stream, and rank 1 has more work
-between epochs than rank 0. The ranks meet through `tcp://` or MASTER_ADDR, as under srun or
-`torch.multiprocessing.spawn`, so rank 0 hosts the store.
-
-Cause: RoundPlanner.is_epoch_empty (python/rostrum/_round_planner.py) replaces the collective with
-`compare_set` on the default store (RankGroup.agree_on_flag). Rank 0 no longer waits for the others,
-and exits with the store, so their next `iter()` raises a connection error.
-"""
+"""Under DDP, a rank finishes its empty epochs after rank 0 has exited with the store."""
 
 import concurrent.futures
 import socket
-
-import pytest
 
 from torch_programs import put_samples, run_torch_script
 
@@ -55,6 +44,5 @@ def check_ranks_finish(cluster, stream, epoch_count, closes_stream):
         assert list(pool.map(run_rank, range(2))) == [None, None]
 
 
-@pytest.mark.xfail(strict=False)
 def test_all_ranks_finish_their_epochs(shared_cluster, stream):
     check_ranks_finish(shared_cluster, stream, epoch_count=4, closes_stream=True)
