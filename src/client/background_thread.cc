@@ -35,6 +35,14 @@ size_t CountThreadLocalBytes() {
   return byte_count;
 }
 
+// They are fixed at the process's start. Counting them later could hang a forked child, because
+// glibc does not reset the lock of dl_iterate_phdr, which any thread of the parent may have held.
+size_t GetThreadLocalBytes() {
+  static const size_t kByteCount = CountThreadLocalBytes();
+  return kByteCount;
+}
+[[maybe_unused]] const size_t kThreadLocalBytesAtLoad = GetThreadLocalBytes();
+
 }  // namespace
 
 Status StartBackgroundThread(const char* name, std::function<void()> function) {
@@ -51,7 +59,7 @@ Status StartBackgroundThread(const char* name, std::function<void()> function) {
   });
   size_t default_stack_size = 0;
   pthread_attr_getstacksize(&attributes, &default_stack_size);
-  pthread_attr_setstacksize(&attributes, default_stack_size + CountThreadLocalBytes());
+  pthread_attr_setstacksize(&attributes, default_stack_size + GetThreadLocalBytes());
 
   auto start = std::make_unique<std::function<void()>>(std::move(function));
   pthread_t thread{};

@@ -1,58 +1,34 @@
-"""A child that is forked while another thread connects hangs in its first call, beyond any timeout.
-
-Trigger: one thread connects and closes clients, and the main thread forks, as a DataLoader or a
-multiprocessing pool does. The child's first `get` never returns, and only SIGKILL ends it.
-
-Cause: StartBackgroundThread (src/client/background_thread.cc) calls dl_iterate_phdr for each new
-thread, without excluding a fork. glibc does not reset that function's lock in the child, whose own
-StartBackgroundThread then waits for it, with the signals blocked.
-"""
-
-import pytest
+"""A forked child works although another thread of its parent held the dynamic loader's lock."""
 
 from client_programs import run_script
 
 SCRIPT = """
-import json, os, select, signal, sys, threading, time
+import ctypes, json, os, select, signal, sys, threading
 import rostrum
 
 client = rostrum.connect()
-client.put("model", b"x")
-is_done = threading.Event()
+name = json.loads(sys.argv[1])["stream"]
+client.put(name, b"x")
+client.get(name)
+is_locked, has_forked = threading.Event(), threading.Event()
 
-def use_clients():
-    while not is_done.is_set():
-        if json.loads(sys.argv[1])["connects"]:
-            rostrum.connect().close()
-        else:
-            client.get("model")
+@ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p)
+def hold_loader_lock(*_):
+    is_locked.set()
+    has_forked.wait()
+    return 1
 
-threads = [threading.Thread(target=use_clients) for _ in range(3)]
-for thread in threads:
-    thread.start()
-fork_count, has_hung = 0, False
-deadline = time.monotonic() + 30
-while not has_hung and time.monotonic() < deadline:
-    fork_count += 1
-    if (pid := os.fork()) == 0:
-        client.get("model", timeout=5)
-        os._exit(0)
-    descriptor = os.pidfd_open(pid)
-    has_hung = not select.select([descriptor], [], [], 15)[0]
-    if has_hung:
-        os.kill(pid, signal.SIGKILL)
-    os.waitpid(pid, 0)
-    os.close(descriptor)
-is_done.set()
-print(json.dumps([fork_count, has_hung]))
+threading.Thread(target=ctypes.CDLL(None).dl_iterate_phdr, args=(hold_loader_lock, None)).start()
+is_locked.wait()
+if (pid := os.fork()) == 0:
+    client.get(name)
+    os._exit(0)
+has_forked.set()
+if not select.select([os.pidfd_open(pid)], [], [], 70)[0]:
+    os.kill(pid, signal.SIGKILL)
+print(os.waitpid(pid, 0)[1])
 """
 
 
-def check_children_return(start_cluster, connects):
-    fork_count, has_hung = run_script(start_cluster(3), SCRIPT, connects=connects)
-    assert not has_hung, f"the get of child {fork_count} has not returned 10 s after its timeout"
-
-
-@pytest.mark.xfail(strict=False)
-def test_children_return_beside_threads_that_connect(start_cluster):
-    check_children_return(start_cluster, connects=True)
+def test_child_gets_an_object(shared_cluster, stream):
+    assert run_script(shared_cluster, SCRIPT, stream=stream) == 0
