@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <cerrno>
 #include <charconv>
 #include <filesystem>
 #include <limits>
@@ -18,6 +19,7 @@
 #include "cli/npy_header.h"
 #include "console/progress_bar.h"
 #include "console/text.h"
+#include "protocol/records.h"
 
 namespace rostrum {
 namespace {
@@ -149,9 +151,16 @@ Result<FileContents> LoadFile(const std::string& path) {
   const auto size = static_cast<size_t>(attributes.st_size);
   const bool is_regular = S_ISREG(attributes.st_mode);
   const off_t offset = lseek(file->get(), 0, SEEK_CUR);
-  void* const address = is_regular && offset >= 0 && offset < attributes.st_size
-                            ? mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file->get(), 0)
-                            : MAP_FAILED;
+  const bool is_mappable = is_regular && offset >= 0 && offset < attributes.st_size;
+  if (is_mappable && size - offset > kMaxObjectBytes) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} has {} bytes; the limit of an object is {}",
+                     path, size - offset, kMaxObjectBytes);
+  }
+  void* const address =
+      is_mappable ? mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file->get(), 0) : MAP_FAILED;
+  if (is_mappable && address == MAP_FAILED && errno == ENOMEM) {  // A read would need as much.
+    return MakeSystemError(fmt::format("map the {} bytes of {}", size, path));
+  }
   if (address == MAP_FAILED) {  // It is a pipe, is empty, or is in /proc or /sys.
     Result<Bytes> bytes = ReadToEnd(*file, path, std::numeric_limits<uint64_t>::max());
     ROSTRUM_RETURN_IF_ERROR(bytes);
