@@ -123,6 +123,11 @@ class StreamDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         retired or lost sample is filled with later ones. `loader_options` are those of DataLoader,
         such as `num_workers`, but `in_order` has no effect.
         """
+        if type(self).__getitem__ is not StreamDataset.__getitem__:
+            raise InvalidArgumentError(
+                f"{type(self).__name__} overrides __getitem__, which load_batches does not call; "
+                "pass that code as transform"
+            )
         batch_size = _check_count("batch_size", batch_size, 1)
         for option in {"sampler", "batch_sampler"} & loader_options.keys():
             if loader_options.pop(option) is not None:

@@ -72,7 +72,7 @@ class _StateEncoder:
         if value is None or type(value) in (bool, int, float, str):
             return value
         if isinstance(value, torch.Tensor):
-            return ["tensor", self._add_tensor(value, path)]
+            return self._describe_tensor(value, path)
         if isinstance(value, torch.dtype | torch.device):
             return [type(value).__name__, str(value).removeprefix("torch.")]
         if type(value) in _MAPPING_TYPES.values() or type(value) is collections.defaultdict:
@@ -117,26 +117,29 @@ class _StateEncoder:
         self.arrays[name] = array
         return name
 
-    def _add_tensor(self, tensor: Any, path: str) -> str:
-        """Return the name of the tensor's array. Tied weights share one."""
+    def _describe_tensor(self, tensor: Any, path: str) -> Any:
+        """Store it in its memory order, on which fused optimizers rely. Tied weights share that."""
         is_on_accelerator = tensor.device.type not in ("cpu", "meta")
         array = convert_to_array(tensor.cpu() if is_on_accelerator else tensor, path)
+        axes = sorted(range(tensor.dim()), key=lambda axis: -tensor.stride(axis))
         identity = (
             tensor.device,
             ("address", tensor.data_ptr()) if has_address(tensor) else ("object", id(tensor)),
             tensor.dtype,
-            tensor.shape,
-            tensor.stride(),
+            *((tensor.size(axis), tensor.stride(axis)) for axis in axes),
             tensor.is_conj(),
             tensor.is_neg(),
         )
         if identity not in self._names_by_identity:
-            self._names_by_identity[identity] = self._add_array(array, path)
-        return self._names_by_identity[identity]
+            self._names_by_identity[identity] = self._add_array(array.transpose(axes), path)
+        name = self._names_by_identity[identity]
+        if axes == sorted(axes):
+            return ["tensor", name]
+        return ["permuted_tensor", [name, np.argsort(axes).tolist()]]
 
 
 def _build_value(
-    description: Any, arrays: Mapping[str, NDArray[Any]], built_leaves: dict[str, Any]
+    description: Any, arrays: Mapping[str, NDArray[Any]], built_leaves: dict[Any, Any]
 ) -> Any:
     if not isinstance(description, list):
         return description
@@ -155,6 +158,9 @@ def _build_value(
         return mapping
     if tag in ("dtype", "device"):
         return getattr(torch, contents) if tag == "dtype" else torch.device(contents)
+    if tag == "permuted_tensor":
+        name, axes = contents
+        return built_leaves.setdefault((name, *axes), build_item(["tensor", name]).permute(axes))
     if contents not in built_leaves:
         built_leaves[contents] = _ARRAY_DECODERS[tag](arrays[contents])
     return built_leaves[contents]

@@ -67,10 +67,22 @@ class VersionDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         return len(self._get_table().versions)
 
     def __getitem__(self, index: SupportsIndex) -> Any:
-        return self.__getitems__([index])[0]
+        read_samples = self._read_samples if self._overrides_only_getitem() else self.__getitems__
+        return read_samples([index])[0]
 
     def __getitems__(self, indexes: Iterable[SupportsIndex]) -> list[Any]:
-        """DataLoader calls it with the indexes of each batch."""
+        """DataLoader calls it with the indexes of each batch, instead of `__getitem__`."""
+        if self._overrides_only_getitem():
+            return [self[index] for index in indexes]
+        return self._read_samples(indexes)
+
+    def _overrides_only_getitem(self) -> bool:
+        return (
+            type(self).__getitem__ is not VersionDataset.__getitem__
+            and type(self).__getitems__ is VersionDataset.__getitems__
+        )
+
+    def _read_samples(self, indexes: Iterable[SupportsIndex]) -> list[Any]:
         table = self._get_table()
         keys = table.list_keys(list(map(operator.index, indexes)))
         samples = []

@@ -412,6 +412,11 @@ class DatasetTest(ClientTestCase):
             steps += list_steps(itertools.islice(epoch, 2))  # Each islice calls iter(epoch).
         assert (steps, list(epoch)) == (list(range(24)), [])
 
+    def test_getitem_of_a_subclass_is_refused(self):
+        subclass = type("Normalized", (StreamDataset,), {"__getitem__": lambda *_: 0})
+        with self.assertRaisesRegex(rostrum.InvalidArgumentError, "transform"):
+            subclass(self.client, f"{self.name}/*", "training").load_batches()
+
     def test_each_call_has_its_own_batch_size(self):
         dataset = self.create_dataset()
         dataset.commit([next(iter(dataset.load_batches(2)))[0]])

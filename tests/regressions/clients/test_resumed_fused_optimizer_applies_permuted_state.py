@@ -1,13 +1,4 @@
-"""After `get_state`, a fused optimizer silently applies each moment to the wrong weight.
-
-Trigger: no fault besides the restart. A model in `channels_last` (or any parameter that is not in
-row-major order), and `fused=True` in Adam, AdamW or SGD. It needs PyTorch 2.4, which has fused
-optimizers for the CPU; set ROSTRUM_TEST_TORCH_PYTHON.
-
-Cause: _StateEncoder._add_tensor and _build_value (python/rostrum/_training_state.py) keep no
-strides, so every tensor returns in row-major order. `Optimizer.load_state_dict` adopts those
-tensors as they are, and the fused kernels walk the memory of a parameter and of its state together.
-"""
+"""`get_state` keeps the memory order of tensors, on which fused optimizers rely."""
 
 import pytest
 
@@ -51,6 +42,28 @@ SCRIPT = """
 """
 
 
+ORDER_SCRIPT = """
+    weight = torch.rand(2, 3, 4, 5)
+    tensors = [
+        weight,
+        weight.permute(2, 0, 3, 1),
+        weight.to(memory_format=torch.channels_last),
+        weight.bfloat16().to(memory_format=torch.channels_last),
+        torch.rand(3, 2).T,
+    ]
+    put_state(client, arguments["stream"], tensors)
+    copies = get_state(client, arguments["stream"])
+    assert all(map(torch.equal, copies, tensors))
+    assert copies[0].data_ptr() == copies[1].data_ptr()
+    print(json.dumps([[tensor.stride() for tensor in group] for group in (copies, tensors)]))
+"""
+
+
+def test_tensors_keep_their_strides(shared_cluster, stream):
+    strides, expected_strides = run_torch_script(shared_cluster, ORDER_SCRIPT, stream=stream)
+    assert strides == expected_strides
+
+
 def check_resume(cluster, stream, **arguments):
     difference = run_torch_script(cluster, SCRIPT, stream=stream, **arguments)
     if difference is None:
@@ -58,6 +71,5 @@ def check_resume(cluster, stream, **arguments):
     assert difference == 0, f"five steps after the resume, a weight is off by {difference}"
 
 
-@pytest.mark.xfail(strict=False)
 def test_resumed_training_equals_the_uninterrupted_one(shared_cluster, stream):
     check_resume(shared_cluster, stream, format="channels_last", uses_rostrum=True)

@@ -1,16 +1,8 @@
-"""A DataLoader silently ignores `__getitem__` of a subclass of VersionDataset.
-
-Trigger: a subclass overrides `__getitem__` to normalize each sample, as is usual in PyTorch.
-`dataset[0]` is normalized, but the batches have the raw values. It needs a DataLoader that calls
-`__getitems__`.
-
-Cause: VersionDataset.__getitems__ (python/rostrum/_version_dataset.py) never calls `__getitem__`.
-"""
+"""A DataLoader yields the samples of `__getitem__` of a subclass of VersionDataset."""
 
 import json
 
 import numpy as np
-import pytest
 
 from client_programs import run_system_script
 
@@ -40,6 +32,5 @@ def load_batch(start_cluster, kind):
     return json.loads(run_system_script(cluster, "torch", SCRIPT.format(kind=kind)))
 
 
-@pytest.mark.xfail(strict=False)
 def test_batch_has_the_samples_of_getitem(start_cluster):
     assert load_batch(start_cluster, "subclass") == [0, 1, 2, 3]
