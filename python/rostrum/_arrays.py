@@ -144,7 +144,8 @@ def _convert_tensor(tensor: Any, is_output: bool) -> NDArray[Any]:
     name = str(tensor.dtype).removeprefix("torch.")
     export = torch.Tensor.numpy if is_output else _borrow_tensor_memory
     if name in EXTENSION_TYPES:
-        bits = tensor.view(torch.int16 if EXTENSION_TYPES[name] == 2 else torch.uint8)
+        with torch.inference_mode(False):  # Or the view would lack the tensor's version counter.
+            bits = tensor.view(torch.int16 if EXTENSION_TYPES[name] == 2 else torch.uint8)
         return np.asarray(export(bits)).view(make_bits_dtype(name))
     return np.asarray(export(tensor))
 

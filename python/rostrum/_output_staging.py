@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
 import sys
 from collections.abc import Iterator
 from typing import Any, NamedTuple
@@ -12,6 +13,9 @@ from numpy.typing import NDArray
 
 from rostrum._payload import EncodedArray, EncodedPayload, encode_payload, view_output
 from rostrum.errors import InvalidArgumentError, NotFoundError
+
+# Beyond this effort, NumPy assumes that two strided arrays overlap.
+_MAX_OVERLAP_WORK: Any = 1000
 
 
 class Output(NamedTuple):
@@ -30,11 +34,37 @@ def _has_gaps(dtype: np.dtype[Any]) -> bool:
     return end_offset < dtype.itemsize
 
 
-def _stage_array(encoded: EncodedArray) -> EncodedArray:
+def _get_byte_range(array: NDArray[Any]) -> tuple[int, int]:
+    address = array.__array_interface__["data"][0]
+    if array.flags.forc:
+        return address, address + array.nbytes
+    offsets = [
+        (length - 1) * stride for length, stride in zip(array.shape, array.strides, strict=True)
+    ]
+    start = address + sum(offset for offset in offsets if offset < 0)
+    return start, start + sum(map(abs, offsets)) + array.itemsize
+
+
+def _find_shared_arrays(arrays: list[NDArray[Any]]) -> set[int]:
+    """Return the indexes of those that may share an element with another, as tied weights do."""
+    indexes: set[int] = set()
+    if all(array.flags.owndata for array in arrays) and len(set(map(id, arrays))) == len(arrays):
+        return indexes
+    open_ranges: list[tuple[int, int]] = []  # (end address, index)
+    for (start, end), index in sorted(zip(map(_get_byte_range, arrays), itertools.count())):
+        open_ranges = [entry for entry in open_ranges if entry[0] > start]
+        for _, other in open_ranges:
+            if np.may_share_memory(arrays[index], arrays[other], _MAX_OVERLAP_WORK):
+                indexes |= {index, other}
+        open_ranges.append((end, index))
+    return indexes
+
+
+def _stage_array(encoded: EncodedArray, is_shared: bool = False) -> EncodedArray:
     """The native client writes whole items, but a multi-field view shares gaps with its base."""
     name, dtype_text, array = encoded
     # The native client refuses a read-only array.
-    needs_staging = _has_gaps(array.dtype) and array.flags.writeable
+    needs_staging = (is_shared or _has_gaps(array.dtype)) and array.flags.writeable
     return (name, dtype_text, np.empty_like(array)) if needs_staging else encoded
 
 
@@ -47,7 +77,8 @@ def _copy_fields(source: NDArray[Any], destination: NDArray[Any]) -> None:
 
 def _stage_output(output: EncodedPayload) -> EncodedPayload:
     if isinstance(output, list):
-        return [_stage_array(encoded) for encoded in output]
+        shared_indexes = _find_shared_arrays([array for _, _, array in output])
+        return [_stage_array(entry, index in shared_indexes) for index, entry in enumerate(output)]
     return _stage_array(output) if isinstance(output, tuple) else output
 
 
@@ -57,6 +88,24 @@ def _copy_staged_output(staged: EncodedPayload, output: EncodedPayload) -> None:
             _copy_staged_output(source, destination)
     elif staged is not output and isinstance(staged, tuple) and isinstance(output, tuple):
         _copy_fields(staged[2], output[2])
+
+
+def _has_same_bits(first: NDArray[Any], second: NDArray[Any]) -> bool:
+    if first.dtype.names is None:
+        return first.tobytes() == second.tobytes()
+    return all(_has_same_bits(first[name], second[name]) for name in first.dtype.names)
+
+
+def _check_staged_output(staged: EncodedPayload, output: EncodedPayload) -> None:
+    """Arrays may share memory only if the version has the same values for them."""
+    if not (isinstance(staged, list) and isinstance(output, list)):
+        return
+    for (name, _, source), (_, _, destination) in zip(staged, output, strict=True):
+        if source is not destination and not _has_same_bits(source, destination):
+            raise InvalidArgumentError(
+                f"out[{name!r}] shares its memory with another array of out, but the version has "
+                "different values for them"
+            )
 
 
 def _notify_autograd(data: Any) -> None:
@@ -87,3 +136,4 @@ def open_output(out: Any) -> Iterator[Output]:
         raise
     _copy_staged_output(staged, output)
     _notify_autograd(data)
+    _check_staged_output(staged, output)

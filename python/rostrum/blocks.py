@@ -62,4 +62,4 @@ def list_blocks(data: Any) -> Sequence[Block] | None:
     if isinstance(data, Block):
         return [data]
     is_list = isinstance(data, list | tuple) and all(isinstance(item, Block) for item in data)
-    return data if is_list and data else None
+    return data if is_list else None

@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import dataclasses
+import functools
 from collections.abc import Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from rostrum._fill_value import encode_fill_value
 from rostrum._output_staging import open_output
 from rostrum._payload import decode_dtype, decode_payload
 from rostrum.errors import InvalidArgumentError, LostError, NotFoundError
@@ -47,14 +49,18 @@ class _GlobalArrays(Mapping[str, GlobalArray]):
             raise KeyError(array)
         return _describe_array(self._native, array, DEFAULT_TIMEOUT)
 
+    @functools.cached_property
+    def _names(self) -> dict[str, None]:
+        return dict.fromkeys(self._native.list_arrays(DEFAULT_TIMEOUT))
+
     def __contains__(self, array: object) -> bool:
-        return array in self._native.list_arrays(DEFAULT_TIMEOUT)
+        return isinstance(array, str) and array in self._names
 
     def __iter__(self) -> Iterator[str]:
-        return iter(self._native.list_arrays(DEFAULT_TIMEOUT))
+        return iter(self._names)
 
     def __len__(self) -> int:
-        return len(self._native.list_arrays(DEFAULT_TIMEOUT))
+        return len(self._names)
 
     def __repr__(self) -> str:
         return repr(dict(self))
@@ -166,15 +172,11 @@ class Step:
     def _encode_fill_value(self, array: str, value: Any, timeout: float | None) -> bytes | None:
         if value is None:
             return None
-        dtype = _describe_array(self._native, array, timeout).dtype
         try:
-            with np.errstate(over="raise"):
-                element = np.array(value, dtype)
-            if element.ndim == 0 and (dtype.kind not in "biuSU" or element.item() == value):
-                return element.tobytes()
-        except (ArithmeticError, TypeError, ValueError):
-            pass
-        raise InvalidArgumentError(f"fill_value is {value!r:.200}; it must be one value of {dtype}")
+            dtype = _describe_array(self._native, array, timeout).dtype
+        except LostError:
+            return None  # A gap then raises that error, so nothing is filled.
+        return encode_fill_value(value, dtype)
 
 
 class StepSubscription:

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <string_view>
+#include <utility>
 
 #include "base/errors.h"
 #include "client/memory/memory_region.h"
@@ -65,7 +66,13 @@ Status BindNamedArrays(std::span<const ArrayView> out, const std::vector<StoredA
       return MakeError(ErrorCode::kInvalidArgument, "out lacks the array {:?} of {:?}",
                        array.description.name, object.info.name);
     }
-    ROSTRUM_RETURN_IF_ERROR(BindArray(*entry->second, array, object, memory));
+    if (entry->second == nullptr) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "the array {:?} of {:?} has several blocks, which out cannot receive",
+                       array.description.name, object.info.name);
+    }
+    ROSTRUM_RETURN_IF_ERROR(
+        BindArray(*std::exchange(entry->second, nullptr), array, object, memory));
   }
   return {};
 }

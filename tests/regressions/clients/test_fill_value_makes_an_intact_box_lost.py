@@ -1,10 +1,4 @@
-"""In Python, `step.read` with `fill_value` raises LostError for a box that intact blocks cover.
-
-Trigger: another version of the step is lost, and the caller passes `fill_value`.
-
-Cause: Step._encode_fill_value (python/rostrum/steps.py) gets the dtype from `describe_array`.
-Step::GetArray (src/client/steps/step.cc) fails if any version of the step is lost.
-"""
+"""With `fill_value`, a box that intact blocks cover is readable beside a lost version."""
 
 import numpy as np
 import pytest
@@ -25,6 +19,7 @@ def step_with_a_lost_block(start_cluster):
     return client.get_step("field", name_count=2)
 
 
-@pytest.mark.xfail(strict=False)
 def test_covered_box_is_readable_with_a_fill_value(step_with_a_lost_block):
     assert capture_error(step_with_a_lost_block.read, "c", np.s_[9:], fill_value=0) is None
+    with pytest.raises(rostrum.LostError):
+        step_with_a_lost_block.read("c", fill_value=0)

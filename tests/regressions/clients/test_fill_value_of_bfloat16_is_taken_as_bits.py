@@ -1,36 +1,36 @@
-"""Without `ml_dtypes`, `fill_value=1.0` fills a bfloat16 array with 9.2e-41, and gives no error.
+"""`fill_value` is stored by value or refused, also for a dtype that holds only bits."""
 
-Trigger: no fault. PyTorch is installed but `ml_dtypes` is not, and `fill_value` is positive.
-
-Cause: Step._encode_fill_value (python/rostrum/steps.py) calls np.array(value, dtype) with the
-one-field structured dtype that holds the bits, so the value becomes an integer bit pattern. Its
-check that the value is unchanged omits the kind "V".
-"""
-
+import numpy as np
 import pytest
 
-from client_programs import run_system_script
+import rostrum
+from torch_programs import run_torch_script
 
 SCRIPT = """
-    ones = torch.ones(2, dtype=torch.{dtype})
-    client.put("{stream}/0", rostrum.Block(ones, 0, 4), step=1)
-    out = torch.zeros(4, dtype=torch.{dtype})
-    try:
-        client.get_step("{stream}", name_count=1).read(out=out, fill_value=1.0)
-        print(out.tolist())
-    except rostrum.InvalidArgumentError:
-        print("refused")
+    ones = torch.ones(2, dtype=torch.bfloat16)
+    client.put(arguments["stream"] + "/0", rostrum.Block(ones, 0, 3), step=1)
+    step = client.get_step(arguments["stream"], name_count=1)
+    results = []
+    for fill_value in (1.0, 0, torch.tensor(1.5, dtype=torch.bfloat16)):
+        try:
+            step.read(out=(out := torch.ones(3, dtype=torch.bfloat16) * 7), fill_value=fill_value)
+            results.append(out[2].item())
+        except rostrum.InvalidArgumentError:
+            results.append("refused")
+    print(json.dumps(results))
 """
 
 
-def read_with_fill_value(cluster, stream, dtype):
-    query = 'print(importlib.util.find_spec("ml_dtypes"))'
-    if run_system_script(cluster, "importlib.util", query) != "None":
-        pytest.skip("needs an interpreter without ml_dtypes")
-    return run_system_script(cluster, "torch", SCRIPT.format(stream=stream, dtype=dtype))
-
-
-@pytest.mark.xfail(strict=False)
 def test_gap_has_the_fill_value_or_the_call_is_refused(shared_cluster, stream):
-    result = read_with_fill_value(shared_cluster, stream, "bfloat16")
-    assert result in ("[1.0, 1.0, 1.0, 1.0]", "refused")
+    results = run_torch_script(shared_cluster, SCRIPT, stream=stream)
+    assert results in ([1, 0, 1.5], ["refused", 0, 1.5])
+
+
+def test_integer_field_is_not_truncated(shared_cluster, stream):
+    client = shared_cluster.connect()
+    client.put(f"{stream}/0", rostrum.Block(np.ones(1, "i4,f4"), 0, 2), step=1)
+    step = client.get_step(stream, name_count=1)
+    assert step.read(fill_value=(2, 0.5))[1].tolist() == (2, 0.5)
+    for fill_value in (0.5, (0.5, 2)):
+        with pytest.raises(rostrum.InvalidArgumentError, match="fill_value"):
+            step.read(fill_value=fill_value)

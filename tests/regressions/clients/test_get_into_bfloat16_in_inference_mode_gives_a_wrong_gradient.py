@@ -1,14 +1,4 @@
-"""`get(out=parameter)` in `torch.inference_mode()` gives a wrong gradient for bfloat16, silently.
-
-Trigger: no fault. A function under `torch.inference_mode()` refreshes bfloat16 or float8 weights
-between a forward pass and its backward pass.
-
-Cause: _convert_tensor (python/rostrum/_arrays.py) exports `tensor.view(torch.int16)`. In that mode,
-this view is an inference tensor without the parameter's version counter. _notify_autograd
-(_output_staging.py) finds it as the array's base, and skips it.
-"""
-
-import pytest
+"""Autograd notices a get into a bfloat16 parameter in `torch.inference_mode()`."""
 
 from torch_programs import run_torch_script
 
@@ -36,6 +26,5 @@ def check_gradient(cluster, stream, **arguments):
     assert gradient in ("error", [1, 1, 1, 1])
 
 
-@pytest.mark.xfail(strict=False)
 def test_backward_raises_or_is_right(shared_cluster, stream):
     check_gradient(shared_cluster, stream, dtype="bfloat16", uses_get=True)

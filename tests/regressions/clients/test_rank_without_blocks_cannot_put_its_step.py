@@ -1,14 +1,6 @@
-"""A rank that has no block in a step cannot put its empty list of blocks, so the step stays open.
-
-Trigger: a mesh with refinement, in which one rank has no box of a level. Its list comprehension
-gives `[]`. The error speaks of a memoryview, and does not say that the key must be omitted.
-
-Cause: `list_blocks` (python/rostrum/blocks.py) returns None for an empty list, which is then
-converted as an array.
-"""
+"""A rank that has no block in a step can put its empty list of blocks."""
 
 import numpy as np
-import pytest
 
 import rostrum
 from harness import capture_error
@@ -21,6 +13,5 @@ def check_step_is_complete(client, stream, starts_by_rank):
     assert client.get_step(stream, name_count=2).read("level1").tolist() == [0, 0, 2, 2]
 
 
-@pytest.mark.xfail(strict=False)
 def test_rank_without_blocks_completes_the_step(shared_cluster, stream):
     check_step_is_complete(shared_cluster.connect(), stream, starts_by_rank=[[0, 2], []])
