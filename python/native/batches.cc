@@ -12,7 +12,6 @@
 
 #include "buffers.h"
 #include "client/get/batch_get.h"
-#include "client/memory/array_owners.h"
 #include "conversions.h"
 
 namespace rostrum::python {
@@ -63,6 +62,7 @@ class BatchExporter {
     for (size_t index = 0; index < values.size(); ++index) {
       nb::setattr(instance, field_names[index], values[index]);
     }
+    nb::setattr(instance, timings_field_, nb::none());  // It is keyword-only.
     return instance;
   }
 
@@ -83,13 +83,13 @@ class BatchExporter {
       return data;
     }
     if (object.kind == PayloadKind::kArray) {
-      return ExportArray(object.arrays.front(), object.owner, object.writable);
+      return ExportArray(object.arrays.front(), std::move(ExportArrayBuffers(object).front()));
     }
     nb::dict arrays;
-    const std::vector<std::shared_ptr<const void>> owners = client::CreateArrayOwners(object);
-    for (size_t index = 0; index < owners.size(); ++index) {
+    std::vector<ExportedBuffer> buffers = ExportArrayBuffers(object);
+    for (size_t index = 0; index < buffers.size(); ++index) {
       const ArrayView& array = object.arrays[index];
-      arrays[names_.at(array.name)] = ExportArray(array, owners[index], object.writable);
+      arrays[names_.at(array.name)] = ExportArray(array, std::move(buffers[index]));
     }
     return arrays;
   }
@@ -117,15 +117,13 @@ class BatchExporter {
     }
   }
 
-  nb::object ExportArray(const ArrayView& array, std::shared_ptr<const void> owner,
-                         bool is_writable) {
-    const ByteView bytes(static_cast<const std::byte*>(array.data), array.GetByteCount());
+  nb::object ExportArray(const ArrayView& array, ExportedBuffer buffer) {
     if (array.shape != last_shape_ || !last_shape_tuple_.is_valid()) {
       last_shape_ = array.shape;
       last_shape_tuple_ = nb::tuple(nb::cast(array.shape));
     }
     return ndarray_class_(last_shape_tuple_, dtypes_.at({array.dtype, array.item_size}),
-                          ExportedBuffer{bytes, std::move(owner), is_writable});
+                          std::move(buffer));
   }
 
   const nb::module_ objects_ = nb::module_::import_("rostrum.objects");
@@ -139,6 +137,7 @@ class BatchExporter {
   const nb::object decode_payload_ =
       nb::module_::import_("rostrum._payload").attr("decode_payload");
   const nb::object ndarray_class_ = nb::module_::import_("numpy").attr("ndarray");
+  const nb::str timings_field_{"timings"};
   const nb::str protection_{"replicas"};
   std::map<std::string, nb::object> replicas_;  // By node.
   std::map<std::string, nb::object> names_;
@@ -230,12 +229,28 @@ Handle<VersionIterator> ListVersions(Handle<Client>& client, nb::handle pattern)
       RunBlocking(kNoTimeout, [&](const CallOptions&) { return client->ListVersions(text); }));
 }
 
-nb::list GetNextPage(Handle<VersionIterator>& versions, nb::handle timeout) {
-  const std::vector<VersionInfo> page = RunBlocking(
+struct ListedPage {
+  std::vector<VersionInfo> versions;
+};
+
+// Appends the page to `pages` instead of returning it, so that the exception of a signal handler
+// cannot drop it. Returns whether there was one.
+bool FetchPage(Handle<VersionIterator>& versions, nb::handle timeout, nb::list pages) {
+  Result<std::vector<VersionInfo>> result = RunWithoutGil(
       ToTimeout(timeout), [&](const CallOptions& call) { return versions->GetNextPage(call); });
+  const bool has_page = result.ok() && !result->empty();
+  if (has_page) {
+    const nb::error_scope keep_exception;
+    pages.append(ListedPage{std::move(*result)});
+  }
+  RaiseIfFailed(result.status());
+  return has_page;
+}
+
+nb::list ExportPage(const ListedPage& page) {
   BatchExporter exporter;
   nb::list infos;
-  for (const VersionInfo& info : page) infos.append(exporter.ExportVersion(info));
+  for (const VersionInfo& info : page.versions) infos.append(exporter.ExportVersion(info));
   return infos;
 }
 
@@ -254,7 +269,8 @@ void BindBatches(nb::module_& module) {
   module.def("retire_all", RetireAll, any, any, any);
   nb::class_<Handle<VersionIterator>>(module, "VersionIterator")
       .def("get_epoch", [](Handle<VersionIterator>& self) { return self->GetEpoch(); })
-      .def("get_next_page", GetNextPage, any);
+      .def("fetch_page", FetchPage, any, any);
+  nb::class_<ListedPage>(module, "VersionPage").def("export", ExportPage);
 }
 
 }  // namespace rostrum::python

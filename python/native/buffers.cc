@@ -30,11 +30,9 @@ std::optional<BlockGeometry> ToBlockGeometry(nb::handle encoded) {
   return BlockGeometry{get_field(0), get_field(1), get_field(2), get_field(3)};
 }
 
-nb::tuple ExportArray(const ArrayView& array, std::shared_ptr<const void> owner, bool is_writable) {
-  const ByteView bytes(static_cast<const std::byte*>(array.data), array.GetByteCount());
+nb::tuple ExportArray(const ArrayView& array, ExportedBuffer buffer) {
   return nb::make_tuple(ExportText(array.name), ExportText(array.dtype), array.shape,
-                        array.is_column_major,
-                        ExportedBuffer{bytes, std::move(owner), is_writable});
+                        array.is_column_major, std::move(buffer));
 }
 
 }  // namespace
@@ -91,17 +89,30 @@ void BindExportedBuffer(nb::module_& module) {
   const nb::class_<ExportedBuffer> buffer_class(module, "Buffer", nb::type_slots(kSlots.data()));
 }
 
+std::vector<ExportedBuffer> ExportArrayBuffers(const Object& object) {
+  if (object.kind == PayloadKind::kArray) {
+    return {{client::GetArrayBytes(object.arrays.front()), object.owner, object.writable}};
+  }
+  Result<std::vector<client::OwnedArray>> arrays = client::SeparateArrays(object);
+  if (!arrays.ok()) RaiseError(arrays.status());
+  std::vector<ExportedBuffer> buffers;
+  buffers.reserve(arrays->size());
+  for (auto& [bytes, owner] : *arrays)
+    buffers.push_back({bytes, std::move(owner), object.writable});
+  return buffers;
+}
+
 nb::object ExportPayload(const Object& object) {
   if (object.kind == PayloadKind::kBytes) {
     return nb::cast(ExportedBuffer{object.bytes, object.owner, object.writable});
   }
+  std::vector<ExportedBuffer> buffers = ExportArrayBuffers(object);
   if (object.kind == PayloadKind::kArray) {
-    return ExportArray(object.arrays.front(), object.owner, object.writable);
+    return ExportArray(object.arrays.front(), std::move(buffers.front()));
   }
   nb::list arrays;
-  const std::vector<std::shared_ptr<const void>> owners = client::CreateArrayOwners(object);
-  for (size_t index = 0; index < owners.size(); ++index) {
-    arrays.append(ExportArray(object.arrays[index], owners[index], object.writable));
+  for (size_t index = 0; index < buffers.size(); ++index) {
+    arrays.append(ExportArray(object.arrays[index], std::move(buffers[index])));
   }
   return arrays;
 }

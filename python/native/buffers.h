@@ -42,6 +42,9 @@ nb::object ExportText(const std::string& text);
 
 void BindExportedBuffer(nb::module_& module);
 
+// Returns one buffer for each of `object.arrays`.
+std::vector<ExportedBuffer> ExportArrayBuffers(const Object& object);
+
 // Returns the argument of decode_payload in rostrum/_payload.py.
 nb::object ExportPayload(const Object& object);
 

@@ -247,9 +247,17 @@ void AbortWriter(Handle<Writer>& writer) {
   writer->Abort();
 }
 
-nb::object GetNextInfo(Handle<NameIterator>& names, nb::handle timeout) {
-  const std::optional<VersionInfo> info = CallMethod(names, &NameIterator::GetNext, timeout);
-  return info ? nb::object(ExportInfo(*info)) : nb::none();
+// Appends to `infos` for the same reason as PollEvent. Returns whether there was a name.
+bool FetchNextInfo(Handle<NameIterator>& names, nb::handle timeout, nb::list infos) {
+  const Result<std::optional<VersionInfo>> result = RunWithoutGil(
+      ToTimeout(timeout), [&](const CallOptions& call) { return names->GetNext(call); });
+  const bool has_info = result.ok() && result->has_value();
+  if (has_info) {
+    const nb::error_scope keep_exception;
+    infos.append(ExportInfo(**result));
+  }
+  RaiseIfFailed(result.status());
+  return has_info;
 }
 
 nb::tuple ExportEvent(const Event& event) {
@@ -365,7 +373,7 @@ void BindHandles(nb::module_& module) {
   DefineMethod(worker, "report_failure", ReportFailure);
 
   nb::class_<Handle<NameIterator>> names(module, "NameIterator");
-  DefineMethod(names, "get_next", GetNextInfo);
+  DefineMethod(names, "fetch_next", FetchNextInfo);
 
   nb::class_<Handle<Subscription>> subscription(module, "Subscription");
   subscription.def("has_ended", [](Handle<Subscription>& self) { return self->HasEnded(); });

@@ -19,7 +19,7 @@ from rostrum._payload import (
     encode_dtype,
     encode_payload,
 )
-from rostrum._version_listing import VersionListing
+from rostrum._version_listing import NameListing, VersionListing
 from rostrum.errors import InvalidArgumentError
 from rostrum.objects import (
     DEFAULT_TIMEOUT,
@@ -352,8 +352,7 @@ class Client:
         self, pattern: str = "*", timeout: float | None = DEFAULT_TIMEOUT
     ) -> Iterator[VersionInfo]:
         """Iterate lazily, in name order, over the latest version of each matching name."""
-        names = self._native.list(pattern)
-        return map(decode_info, iter(lambda: names.get_next(timeout), None))
+        return NameListing(self._native.list(pattern), timeout)
 
     def list_versions(
         self, pattern: str = "*", timeout: float | None = DEFAULT_TIMEOUT

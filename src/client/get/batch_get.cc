@@ -8,6 +8,7 @@
 
 #include "base/checksum.h"
 #include "client/get/object_loader.h"
+#include "client/memory/memory_region.h"
 #include "client/memory/object_encoding.h"
 #include "protocol/batch_session_messages.h"
 
@@ -226,17 +227,16 @@ class BatchGet {
     if (connection.arena() == nullptr) {
       return Status(ErrorCode::kUnavailable, "the node sent an arena location over TCP");
     }
-    // One allocation, and no aligned one, which takes glibc several times as long.
-    auto memory = std::make_shared_for_overwrite<std::byte[]>(reply.object.size + kArrayAlignment);
-    const uint64_t padding = -reinterpret_cast<uintptr_t>(memory.get()) % kArrayAlignment;
-    const MutableByteView bytes(memory.get() + padding, reply.object.size);
+    Result<MemoryRegion> memory = AllocatePrivateMemory(reply.object.size);
+    ROSTRUM_RETURN_IF_ERROR(memory);
+    const MutableByteView bytes = memory->bytes;
     if (!connection.arena()->ReadBytes(entry.arena_offset.value(), bytes).ok() ||
         ComputeChecksum(bytes) != reply.info.checksum) {
       return Status(ErrorCode::kUnavailable, "the node's copy fails its checksum");
     }
     Object object{.info = std::move(reply.info),
                   .kind = reply.kind,
-                  .owner = std::move(memory),
+                  .owner = std::move(memory->owner),
                   .writable = options_.copy};
     // A get of its own describes a malformed header.
     if (DecodeStoredBytes(bytes, object).ok()) return object;

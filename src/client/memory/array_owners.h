@@ -4,13 +4,24 @@
 #include <memory>
 #include <vector>
 
+#include "base/bytes.h"
 #include "rostrum/object.h"
+#include "rostrum/status.h"
 
 namespace rostrum::client {
 
-// Returns one owner for each of `object.arrays`, which keeps only that array's contents valid. Once
-// no copy of `object` is left, the pages of a released array are freed by the next call, or when
-// the process is idle.
-std::vector<std::shared_ptr<const void>> CreateArrayOwners(const Object& object);
+struct OwnedArray {
+  ByteView bytes;
+  std::shared_ptr<const void> owner;  // It keeps only `bytes` valid.
+};
+
+inline ByteView GetArrayBytes(const ArrayView& array) {
+  return {static_cast<const std::byte*>(array.data), array.GetByteCount()};
+}
+
+// Returns the contents of each of `object.arrays`. The small arrays of a large, writable object are
+// copied. Once no copy of `object` is left, the pages of a released array are freed by the next
+// call, or after the idle time.
+Result<std::vector<OwnedArray>> SeparateArrays(const Object& object);
 
 }  // namespace rostrum::client

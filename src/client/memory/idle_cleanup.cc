@@ -27,6 +27,8 @@ void IdleCleanup::ScheduleCleanup() {
   if (!status.ok()) thread_generation_ = 0;  // The next call tries again.
 }
 
+bool IdleCleanup::IsCleanupScheduled() const { return thread_generation_ == process_generation; }
+
 void IdleCleanup::RunWhenDue(const std::weak_ptr<IdleCleanup>& weak_cleanup) {
   while (std::shared_ptr<IdleCleanup> cleanup = weak_cleanup.lock()) {
     const TimePoint due_time = cleanup->due_time_;

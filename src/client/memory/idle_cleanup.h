@@ -18,6 +18,7 @@ class IdleCleanup : public std::enable_shared_from_this<IdleCleanup> {
   // Has a background thread call CleanUp when ROSTRUM_IDLE_MEMORY_MILLISECONDS have passed without
   // another call of this method.
   void ScheduleCleanup();
+  bool IsCleanupScheduled() const;
 
  private:
   static void RunWhenDue(const std::weak_ptr<IdleCleanup>& weak_cleanup);

@@ -56,41 +56,74 @@ class SpareRegions final : public IdleCleanup {
   RegionCache cache_{std::min(GetMaxSpareBytes(), kGiB)};
 };
 
-// glibc keeps freed memory resident while any later allocation is alive.
+// glibc keeps freed memory resident while any later allocation is alive. A loop that allocates the
+// released bytes again within the idle time keeps them.
 class HeapTrimmer final : public IdleCleanup {
  public:
   void RecordAllocation(uint64_t size) {
     const uint64_t byte_count = byte_count_ += size;
     if (byte_count > peak_byte_count_) peak_byte_count_ = byte_count;
+    if (byte_count > recent_peak_byte_count_) recent_peak_byte_count_ = byte_count;
   }
 
   void RecordRelease(uint64_t size) {
-    constexpr uint64_t kMinTrimmedBytes = 16 * kMiB;
     const uint64_t byte_count = byte_count_ -= size;
-    if (byte_count + kMinTrimmedBytes < peak_byte_count_) ScheduleCleanup();
+    if (!IsFarBelowPeak(byte_count) || IsCleanupScheduled()) return;
+    recent_peak_byte_count_ = byte_count;
+    ScheduleCleanup();
   }
 
  private:
+  bool IsFarBelowPeak(uint64_t byte_count) const {
+    constexpr uint64_t kMinTrimmedBytes = 16 * kMiB;
+    return byte_count + kMinTrimmedBytes < peak_byte_count_;
+  }
+
   void CleanUp() override {
+    if (!IsFarBelowPeak(recent_peak_byte_count_)) return RecordRelease(0);
     peak_byte_count_ = byte_count_.load();
     malloc_trim(0);
   }
 
   std::atomic<uint64_t> byte_count_ = 0;
-  std::atomic<uint64_t> peak_byte_count_ = 0;  // Since the last trim.
+  std::atomic<uint64_t> peak_byte_count_ = 0;         // Since the last trim.
+  std::atomic<uint64_t> recent_peak_byte_count_ = 0;  // Since the cleanup was scheduled.
 };
 
-void ReleasePrivateRegion(RegionCache::Entries* released_entries) {
-  // A smaller region is not worth the page table updates of MADV_FREE.
-  constexpr uint64_t kMinReclaimableBytes = 32 * kMiB;
-  const std::unique_ptr<RegionCache::Entries> entries(released_entries);
-  const MutableByteView bytes = entries->front().region->bytes;
-  if (bytes.size() > GetMaxSpareBytes()) return;
-  if (bytes.size() < kMinReclaimableBytes || madvise(bytes.data(), bytes.size(), MADV_FREE) == 0) {
-    entries->front().release_time = Clock::now();
-    GetProcessCleanup<SpareRegions>().AddRegions(*entries);
-  }
+Result<MemoryRegion> AllocateHeapMemory(uint64_t size) {
+  // An aligned allocation takes glibc several times as long.
+  auto* const start = static_cast<std::byte*>(std::malloc(size + kArrayAlignment));
+  if (start == nullptr) return MakeSystemError(fmt::format("allocate {} bytes", size));
+  GetProcessCleanup<HeapTrimmer>().RecordAllocation(size);
+  const auto release = [size](void* pointer) {
+    std::free(pointer);
+    GetProcessCleanup<HeapTrimmer>().RecordRelease(size);
+  };
+  const uint64_t padding = -reinterpret_cast<uintptr_t>(start) % kArrayAlignment;
+  return MemoryRegion{{start + padding, size}, {start, release}};
 }
+
+// Each takes three of the process's mappings, whose default limit is 65,530. The heap serves the
+// rest, because the kernel merges its mappings.
+constexpr uint64_t kMaxPrivateRegionCount = 4096;
+std::atomic<uint64_t> private_region_count = 0;  // In use.
+
+struct PrivateRegionDeleter {
+  void operator()(RegionCache::Entries* released_entries) const {
+    // A smaller region is not worth the page table updates of MADV_FREE.
+    constexpr uint64_t kMinReclaimableBytes = 32 * kMiB;
+    const std::unique_ptr<RegionCache::Entries> entries(released_entries);
+    --private_region_count;
+    if (bytes.size() > GetMaxSpareBytes()) return;
+    if (bytes.size() < kMinReclaimableBytes ||
+        madvise(bytes.data(), bytes.size(), MADV_FREE) == 0) {
+      entries->front().release_time = Clock::now();
+      GetProcessCleanup<SpareRegions>().AddRegions(*entries);
+    }
+  }
+
+  MutableByteView bytes;  // The whole region.
+};
 
 }  // namespace
 
@@ -126,19 +159,15 @@ void DiscardPages(ByteView range) {
 }
 
 Result<MemoryRegion> AllocatePrivateMemory(uint64_t size) {
-  if (size < kHugePageBytes) {
-    void* data = std::aligned_alloc(kArrayAlignment, AlignUp(size + 1, kArrayAlignment));
-    if (data == nullptr) return MakeSystemError(fmt::format("allocate {} bytes", size));
-    GetProcessCleanup<HeapTrimmer>().RecordAllocation(size);
-    const auto release = [size](void* pointer) {
-      std::free(pointer);
-      GetProcessCleanup<HeapTrimmer>().RecordRelease(size);
-    };
-    return MemoryRegion{{static_cast<std::byte*>(data), size}, {data, release}};
+  if (size < kHugePageBytes || private_region_count >= kMaxPrivateRegionCount) {
+    return AllocateHeapMemory(size);
   }
   const uint64_t capacity = AlignUp(size, kHugePageBytes);
   std::unique_ptr<MemoryRegion> region = GetProcessCleanup<SpareRegions>().TakeRegion(capacity);
-  if (!region) {
+  if (region) {
+    madvise(region->bytes.data(), size - size % kHugePageBytes,
+            MADV_HUGEPAGE);  // If it was disabled.
+  } else {
     Result<MemoryRegion> new_region = ReserveAddressSpace(capacity);
     ROSTRUM_RETURN_IF_ERROR(new_region);
     ROSTRUM_RETURN_IF_ERROR(MapAnonymousPages(new_region->bytes));
@@ -147,10 +176,17 @@ Result<MemoryRegion> AllocatePrivateMemory(uint64_t size) {
     madvise(tail.data(), tail.size(), MADV_NOHUGEPAGE);
     region = std::make_unique<MemoryRegion>(std::move(*new_region));
   }
-  const MutableByteView bytes = region->bytes.first(size);
+  const PrivateRegionDeleter deleter{region->bytes};
   auto entries = std::make_unique<RegionCache::Entries>();
   entries->push_back({std::move(region)});
-  return MemoryRegion{bytes, {entries.release(), ReleasePrivateRegion}};
+  ++private_region_count;
+  return MemoryRegion{deleter.bytes.first(size), {entries.release(), deleter}};
+}
+
+void DisableHugePages(const std::shared_ptr<const void>& owner) {
+  if (const auto* const deleter = std::get_deleter<PrivateRegionDeleter>(owner)) {
+    madvise(deleter->bytes.data(), deleter->bytes.size(), MADV_NOHUGEPAGE);
+  }
 }
 
 }  // namespace rostrum::client

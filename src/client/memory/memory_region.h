@@ -30,4 +30,8 @@ void DiscardPages(ByteView range);
 // Returns uninitialized private memory that is aligned for any array.
 Result<MemoryRegion> AllocatePrivateMemory(uint64_t size);
 
+// Keeps the kernel from refilling the discarded pages of memory from AllocatePrivateMemory. Does
+// nothing for any other `owner`.
+void DisableHugePages(const std::shared_ptr<const void>& owner);
+
 }  // namespace rostrum::client

@@ -1,16 +1,6 @@
-"""The small objects of `get_many` stay resident after their release, without a time limit.
-
-Trigger: no fault. A client with a local node reads objects of up to 64 KiB with `get_many`, as
-both datasets do, and keeps 1% of them. It holds 5 MB, and has 460 MB resident. With none kept, 183
-MB stayed.
-
-Cause: BatchGet::CopyFromArena (src/client/get/batch_get.cc) allocates with
-make_shared_for_overwrite instead of AllocatePrivateMemory, so HeapTrimmer (memory_region.cc) does
-not count those bytes and never calls malloc_trim.
-"""
+"""The small objects of `get_many` leave the resident set after their release."""
 
 import numpy as np
-import pytest
 
 from resident_memory import measure_resident_growth
 
@@ -36,6 +26,5 @@ def check_resident_set(cluster, stream, uses_get_many):
     assert growth < 100, f"the process refers to 5 MB, but has grown by {growth} MiB"
 
 
-@pytest.mark.xfail(strict=False)
 def test_resident_set_follows_the_kept_objects(shared_cluster, stream):
     check_resident_set(shared_cluster, stream, uses_get_many=True)
