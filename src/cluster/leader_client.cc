@@ -66,7 +66,7 @@ class LeaderCall {
         group_(group),
         type_(type),
         payload_(std::move(payload)),
-        options_(options),
+        options_(std::move(options)),
         suspicion_timeout_(view.settings().GetSuspicionTimeout()),
         start_time_(rpc.loop().GetTime()),
         changed_(rpc.loop()) {
@@ -101,6 +101,13 @@ class LeaderCall {
     return suspicion_timeout_ * (view_.snapshot().is_overloaded ? kOverloadTimeoutFactor : 1);
   }
 
+  // A repeated long poll waits only for the rest of its time, or it would outlast its deadline.
+  Bytes EncodeAttempt() {
+    if (attempt_count_++ == 0 || !options_.encode_with_wait_time) return payload_;
+    return options_.encode_with_wait_time(
+        rpc_.loop().GetTimeUntil(AddTimeout(start_time_, options_.wait_time)));
+  }
+
   TimePoint SendIfDue(Target& target);
   TimePoint SendToVoters();
   Task<> RunAttempt(NodeId node);
@@ -122,6 +129,7 @@ class LeaderCall {
   TimePoint start_time_;
   std::optional<NodeId> announced_leader_;
   boost::container::small_vector<Target, 2> targets_;
+  uint32_t attempt_count_ = 0;
   uint32_t unanswered_count_ = 0;  // Attempts that may have taken effect without a reply.
   bool is_forwarding_ = false;
   std::optional<Result<Bytes>> result_;
@@ -199,7 +207,7 @@ Task<> LeaderCall::RunAttempt(NodeId node) {
   if (options_.wait_time == Duration::zero() && node == announced_leader_)
     watch.Spawn(watcher_.WatchPeer(node));
   ++unanswered_count_;
-  Result<Bytes> reply = co_await rpc_.CallEncoded(node, type_, payload_, kNoDeadline);
+  Result<Bytes> reply = co_await rpc_.CallEncoded(node, type_, EncodeAttempt(), kNoDeadline);
   if (RecordReply(std::move(reply))) {
     paths_.RecordDirectReply(group_);
   } else {
@@ -238,7 +246,7 @@ Task<> LeaderCall::ForwardThroughFollowers() {
 
 Task<> LeaderCall::ForwardAttempt(ForwardingRoute route, Duration timeout) {
   const TimePoint deadline = AddTimeout(rpc_.loop().MakeDeadline(timeout), options_.wait_time);
-  const ForwardRequest request{route.leader, std::string(type_.name), payload_,
+  const ForwardRequest request{route.leader, std::string(type_.name), EncodeAttempt(),
                                rpc_.loop().GetTimeUntil(deadline)};
   ++unanswered_count_;
   Result<Bytes> reply = co_await rpc_.Call(route.follower, request, deadline);
@@ -283,7 +291,8 @@ void LeaderClient::SendEncodedNotice(RaftGroupId group, MessageType type, Bytes 
 Task<Result<Bytes>> LeaderClient::CallEncoded(RaftGroupId group, MessageType type, Bytes payload,
                                               LeaderCallOptions options, TimePoint deadline,
                                               bool* had_unknown_outcome) {
-  LeaderCall call(rpc_, view_, watcher_, paths_, group, type, std::move(payload), options);
+  LeaderCall call(rpc_, view_, watcher_, paths_, group, type, std::move(payload),
+                  std::move(options));
   while (!call.result() && !rpc_.loop().HasPassed(deadline)) {
     const TimePoint wake_time = std::min(call.SendNextAttempt(), deadline);
     co_await call.WaitForChange(wake_time);

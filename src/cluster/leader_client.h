@@ -18,6 +18,8 @@ inline constexpr std::string_view kLostQuorumRemedy =
 struct LeaderCallOptions {
   Duration wait_time{};             // The leader may hold a long poll for this long.
   bool ignores_group_loss = false;  // The call tries the voters instead of failing with kLost.
+  // Set for a long poll. Returns its request with another `wait_time`.
+  std::function<Bytes(Duration)> encode_with_wait_time;
 };
 
 // True while calls to `group` through this node fail with kLost.
@@ -40,7 +42,15 @@ class LeaderClient {
                                              TimePoint deadline,
                                              bool* had_unknown_outcome = nullptr) {
     LeaderCallOptions options;
-    if constexpr (requires { request.wait_time; }) options.wait_time = request.wait_time;
+    if constexpr (requires { request.wait_time; }) {
+      options.wait_time = request.wait_time;
+      if (request.wait_time > Duration::zero()) {
+        options.encode_with_wait_time = [poll = request](Duration wait_time) mutable {
+          poll.wait_time = wait_time;
+          return Encode(poll);
+        };
+      }
+    }
     if constexpr (requires { Request::kIgnoresGroupLoss; }) {
       options.ignores_group_loss = Request::kIgnoresGroupLoss;
     }
@@ -48,7 +58,7 @@ class LeaderClient {
       options.ignores_group_loss = request.ignores_group_loss;
     }
     return DecodeReply<typename Request::Reply>(CallEncoded(
-        group, Request::kType, Encode(request), options, deadline, had_unknown_outcome));
+        group, Request::kType, Encode(request), std::move(options), deadline, had_unknown_outcome));
   }
 
   // Sends `notice` to the announced leader, on the route by which that last answered a call.

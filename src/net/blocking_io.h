@@ -7,8 +7,8 @@
 
 namespace rostrum {
 
-// Evaluated about every 50 ms while the socket makes no progress, with the time since it last did.
-// An error ends the transfer.
+// Evaluated about every 50 ms during a transfer, with the time for which the socket has made no
+// progress, or zero while it does. An error ends the transfer.
 using StallCheck = std::function<Status(Duration stall_time)>;
 
 // `events` is POLLIN or POLLOUT.

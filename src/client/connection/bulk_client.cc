@@ -173,6 +173,7 @@ BulkConnection::StallCheck BulkClient::MakeStallCheck(const RemoteTransfer& tran
   const Duration stall_timeout =
       connections_.GetSpaceAccess().suspicion_timeout * transfer.stall_factor;
   return [this, &transfer, &call, deadline, stall_timeout](Duration stall_time) -> Status {
+    if (stall_time == Duration::zero()) return CheckTransferDeadline(transfer, deadline, call);
     ROSTRUM_RETURN_IF_ERROR(call.CheckInterruption());
     // Pings tell a slow node from a silent one.
     bool is_answering = false;

@@ -71,6 +71,7 @@ class TcpBulkConnection : public BulkConnection {
     do {
       ROSTRUM_RETURN_IF_ERROR(ReceiveBlocking(socket_, ViewMutableBytes(header), check_stall));
       ROSTRUM_RETURN_IF_ERROR(ValidateBulkHeader(header));
+      if (header.type == BulkFrameType::kKeepalive) ROSTRUM_RETURN_IF_ERROR(check_stall({}));
     } while (header.type == BulkFrameType::kKeepalive);
     if (header.type == BulkFrameType::kStatus) {
       Bytes payload(header.payload_size);

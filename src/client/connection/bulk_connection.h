@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
+#include "net/blocking_io.h"
 #include "protocol/contact.h"
 #include "protocol/records.h"
 
@@ -16,9 +17,7 @@ namespace rostrum {
 // cannot reach in shared memory. Not thread-safe, and unusable after an error.
 class BulkConnection {
  public:
-  // Evaluated about every 50 ms while the socket makes no progress, with the time since it last
-  // did. An error ends the transfer.
-  using StallCheck = std::function<Status(Duration stall_time)>;
+  using StallCheck = rostrum::StallCheck;
 
   struct ChunkReceiver {
     // Returns the memory that receives chunk `index`, of exactly that chunk's length.

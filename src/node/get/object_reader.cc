@@ -158,6 +158,8 @@ Result<OpenedObject::Data> ObjectReader::LocateHolders(const VersionRecord& reco
       copy && copy->GetChecksum() == record.checksum) {
     holders.insert(holders.begin(), view_.local_node());
   }
+  // A client reads from the first holder until that fails, however slow it is.
+  std::ranges::stable_partition(holders, [&](NodeId node) { return !view_.IsDegraded(node); });
   session::RemoteLocation location;
   for (const NodeId holder : holders) {
     if (view_.IsResponsive(holder)) location.nodes.push_back(view_.map().FindNode(holder)->contact);

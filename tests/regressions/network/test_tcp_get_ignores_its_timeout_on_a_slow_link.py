@@ -1,13 +1,4 @@
-"""A get over TCP with a timeout of 1 s returns after 11 s on a slow link.
-
-Trigger: the link of a client without a local node is slow, and delivers a packet at least every
-50 ms. The client is bound to one core, like an MPI rank, so it uses one connection.
-
-Cause: WaitForSocket (src/net/blocking_io.cc) calls `check_stall` only after a poll of 50 ms without
-a byte, and BulkClient::DownloadRange checks the deadline only after a whole chunk of 1 MiB. While
-bytes trickle in, nothing checks the deadline or Ctrl-C, or renews the read lease. Keepalive frames
-hide the deadline likewise if `failure_timeout` is below 2 s (BulkConnection::ReceiveReply).
-"""
+"""A get over TCP ends at its timeout although bytes of its 11 s chunk keep arriving."""
 
 import os
 import sys
@@ -43,7 +34,6 @@ def measure_get(create_cluster, shape_network, bytes_per_second):
         return float(run_program(*command, env=make_environment(cluster.space)).stdout)
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.tmpfs
 def test_get_returns_by_its_timeout_on_a_slow_link(create_cluster, shape_network):
     assert measure_get(create_cluster, shape_network, 100_000) < MAX_SECONDS

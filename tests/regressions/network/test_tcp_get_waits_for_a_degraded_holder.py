@@ -1,13 +1,4 @@
-"""Half of the gets over TCP time out on a holder that `status` names as degraded.
-
-Trigger: one holder's link falls from 100 MB/s to 8 MB/s. The other holder could send the object in
-1.5 s. The reader's host has no node; a client whose node has no free RAM downloads likewise.
-
-Cause: ObjectReader::LocateHolders lists the holders in the random order of
-ObjectFetcher::ListSources, which ignores ClusterView::IsDegraded. ObjectSource::DownloadFromHolders
-(src/client/get/object_source.cc) leaves a holder only at an error or after 400 ms without a byte,
-never for its rate.
-"""
+"""Gets over TCP avoid a holder that `status` names as degraded."""
 
 import pytest
 
@@ -19,7 +10,7 @@ GET_COUNT = 12
 TIMEOUT = 10
 
 
-def list_errors(create_cluster, shape_network, uses_tcp):
+def list_errors(create_cluster, shape_network):
     cluster = create_cluster(6, ram="400MB")
     network = shape_network(cluster, link_rate="100MB")
     client_host = remove_last_node(cluster)
@@ -28,10 +19,9 @@ def list_errors(create_cluster, shape_network, uses_tcp):
     other_nodes = [node for node in cluster.nodes if node not in cluster.get_holders(info)]
     set_link_rate(network, [slow_node], 8_000_000)
     errors = []
-    for index in range(GET_COUNT if uses_tcp else len(other_nodes)):
-        node = other_nodes[0 if uses_tcp else index]
-        with network.enter_host(client_host if uses_tcp else node):
-            client = node.connect(shared_memory=not uses_tcp)
+    for _ in range(GET_COUNT):
+        with network.enter_host(client_host):
+            client = other_nodes[0].connect(shared_memory=False)
             errors += filter(None, [measure_call(client.get, "snapshot", timeout=TIMEOUT)[1]])
         if len(errors) == 2:  # The first has given the space the time to notice the slow link.
             break
@@ -39,8 +29,8 @@ def list_errors(create_cluster, shape_network, uses_tcp):
     return errors
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.large
 @pytest.mark.tmpfs
 def test_tcp_get_leaves_a_slow_holder(create_cluster, shape_network):
-    errors = list_errors(create_cluster, shape_network, uses_tcp=True)
+    errors = list_errors(create_cluster, shape_network)
     assert len(errors) < 2, "gets time out although a healthy holder is idle"
