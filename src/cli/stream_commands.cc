@@ -1,5 +1,8 @@
+#include <algorithm>
+#include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/join.hpp>
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <charconv>
 #include <memory>
@@ -44,9 +47,13 @@ auto AllowNone(Result<T> (*parse)(std::string_view)) {
 // `groups` is a list of strings, or an optional one.
 CLI::Option* AddGroupsOption(CLI::App& command, const std::string& name, auto& groups,
                              const std::string& description) {
-  const auto set_groups = [name, &groups](std::vector<std::string> values) {
+  const auto set_groups = [name, &groups](const std::vector<std::string>& lists) {
+    // The delimiter of CLI11 would drop an empty element, as in "$FIRST,$UNSET".
+    std::vector<std::string> values;
+    boost::split(values, boost::join(lists, ","), boost::is_any_of(","));
     for (std::string& value : values) boost::trim(value);
-    std::erase(values, "");
+    if (std::ranges::count(values, "") > 0)
+      throw CLI::ValidationError(name, "a group name is empty");
     const auto is_none = [](const std::string& value) { return boost::iequals(value, "none"); };
     if (std::erase_if(values, is_none) > 0 && !values.empty()) {
       throw CLI::ValidationError(name, "\"none\" cannot be combined with a group");
@@ -55,7 +62,6 @@ CLI::Option* AddGroupsOption(CLI::App& command, const std::string& name, auto& g
   };
   return command.add_option_function<std::vector<std::string>>(name, set_groups, description)
       ->type_name("GROUP,...")
-      ->delimiter(',')
       ->allow_extra_args(false);
 }
 

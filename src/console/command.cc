@@ -26,17 +26,40 @@ std::string NormalizeInteger(std::string& text) {
   return "";
 }
 
-// No argument of a program can contain this character.
-constexpr char kBracketGuard = '\0';
+// Hides the form of an argument from CLI11. No argument of a program can contain this character.
+constexpr char kLiteralGuard = '\0';
 
-void RemoveBracketGuards(CLI::App& app) {
-  for (CLI::Option* option : app.get_options()) {
-    option->transform([](std::string text) {
-      std::erase(text, kBracketGuard);
-      return text;
-    });
+void AddLiteralGuards(std::string& argument) {
+  if (argument.ends_with(']')) argument += kLiteralGuard;
+  const size_t separator = argument.find('=');
+  if (!argument.starts_with("--") || separator == std::string::npos) return;
+  // CLI11 would take the argument after "--name=" as the value.
+  const std::string_view value = std::string_view(argument).substr(separator + 1);
+  if (value.empty() || value.starts_with("--")) argument.insert(separator + 1, 1, kLiteralGuard);
+}
+
+// An unset shell variable leaves an empty value or, without quotes, the next option in its
+// position. Removes the guards from `value`. Returns an error message, or an empty string.
+std::string NormalizeOptionValue(const CLI::App& command, const CLI::Option& option,
+                                 std::string& value) {
+  const bool is_option = value.starts_with("--") &&
+                         command.get_option_no_throw(value.substr(0, value.find('='))) != nullptr;
+  std::erase(value, kLiteralGuard);
+  if (option.get_positional()) return "";
+  if (is_option) return fmt::format("the value is missing before {:?}", value);
+  return value.empty() ? "the value is empty" : "";
+}
+
+// `group` is `command`, or one of its option groups.
+void AddValueNormalizers(const CLI::App& command, CLI::App& group) {
+  for (CLI::Option* option : group.get_options()) {
+    const auto normalize = [&command, option](std::string& value) {
+      return NormalizeOptionValue(command, *option, value);
+    };
+    option->transform(CLI::Validator(normalize, ""));
   }
-  for (CLI::App* command : app.get_subcommands({})) RemoveBracketGuards(*command);
+  for (CLI::App* child : group.get_subcommands({}))
+    AddValueNormalizers(child->get_name().empty() ? command : *child, *child);
 }
 
 }  // namespace
@@ -65,10 +88,8 @@ std::vector<std::string> FormatOptionValues(const OptionValues& values) {
 CLI::Validator MakeUnsignedDecimalValidator() { return {NormalizeInteger<uint64_t>, ""}; }
 
 void ParseLiteralArguments(CLI::App& app, std::vector<std::string> arguments) {
-  for (std::string& argument : arguments) {
-    if (argument.ends_with(']')) argument += kBracketGuard;
-  }
-  RemoveBracketGuards(app);
+  for (std::string& argument : arguments) AddLiteralGuards(argument);
+  AddValueNormalizers(app, app);
   std::ranges::reverse(arguments);  // CLI11 takes them from the back.
   app.parse(arguments);
 }

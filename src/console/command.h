@@ -48,7 +48,8 @@ void RequireDecimalIntegers(CLI::App& app);
 CLI::Validator MakeUnsignedDecimalValidator();
 
 // Parses the arguments that follow the program's name. CLI11 alone would expand "[a,b]" to the two
-// values "a" and "b" in each option that takes several.
+// values "a" and "b" in each option that takes several. Refuses an option whose value is empty, or
+// is the name of another option.
 void ParseLiteralArguments(CLI::App& app, std::vector<std::string> arguments);
 
 // Adds an option whose text `parse` converts to a Result.

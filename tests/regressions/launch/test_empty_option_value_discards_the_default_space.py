@@ -1,12 +1,4 @@
-"""An unset shell variable makes the command line delete another space, or drop a retention group.
-
-Trigger: a job script with `--space "$TRIAL"` or `--until-consumed "$GROUP"`, and a variable that is
-unset or misspelled.
-
-Cause: `ResolveSpacePath` (src/protocol/space_directory.cc) takes an empty path for an omitted one.
-The parser of `--until-consumed` (src/cli/stream_commands.cc) omits empty elements. In the form
-`--until-consumed=`, CLI11 takes the next option as the value.
-"""
+"""The command line refuses what an unset shell variable leaves of an option's value."""
 
 import pytest
 
@@ -24,7 +16,6 @@ def check_default_space_remains(cluster, trial_space):
     assert result.stdout == "acknowledged", result.stderr
 
 
-@pytest.mark.xfail(strict=False)
 def test_discard_with_an_empty_space_keeps_the_default_space(start_cluster):
     check_default_space_remains(start_cluster(3), trial_space="")
 
@@ -40,13 +31,38 @@ def check_unconsumed_version_remains(cluster, stream, group):
     assert not isinstance(result, rostrum.RetiredError)
 
 
-@pytest.mark.xfail(strict=False)
 def test_empty_group_does_not_let_unconsumed_versions_retire(shared_cluster, stream):
     check_unconsumed_version_remains(shared_cluster, stream, group="")
 
 
-@pytest.mark.xfail(strict=False)
 def test_empty_group_does_not_take_the_next_option(shared_cluster, stream):
     options = ["--until-consumed=", "--durability=disk"]
     if shared_cluster.run_cli("stream", "create", stream, *options, check=False).returncode != 2:
         assert shared_cluster.connect().get_stream(stream).durability == "disk"
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        ["--until-consumed", "analysis,"],
+        ["--until-consumed", "--durability=disk"],
+        ["--until-consumed", "--durability", "disk"],
+        ["--node", ""],
+        ["--space="],
+    ],
+)
+def test_missing_value_is_refused(shared_cluster, stream, options):
+    result = shared_cluster.run_cli("stream", "create", stream, *options, check=False)
+    assert result.returncode == 2
+    assert options[0].rstrip("=") in result.stderr
+
+
+def test_value_after_an_equals_sign_may_resemble_an_option(shared_cluster, stream):
+    shared_cluster.run_cli("stream", "create", stream, "--until-consumed=--durability")
+    assert list(shared_cluster.connect().get_stream(stream).until_consumed) == ["--durability"]
+
+
+def test_arguments_of_a_command_are_unchanged(shared_cluster, stream):
+    options = [f"--space={shared_cluster.space}", f"--stream={stream}", "--name-count=1"]
+    result = run_cli("run", *options, "--", "printf", "(%s)", "--name=", "", "--name=--stream")
+    assert result.stdout == "(--name=)()(--name=--stream)"
