@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "base/trusted_files.h"
 #include "cli/checkpoint_command.h"
 #include "cli/commands.h"
 #include "cli/options.h"
@@ -279,9 +280,10 @@ Result<SpaceStatus> StartRestoredSpace(const UpArguments& arguments, const fs::p
 
 // Makes simultaneous commands run in turn, if the filesystem supports flock(2) and has room.
 Result<FileDescriptor> LockSpace(const fs::path& path, Duration timeout) {
-  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path / kLogDirectory));
+  for (const fs::path& directory : {path, path / kLogDirectory})
+    ROSTRUM_RETURN_IF_ERROR(PreparePrivateDirectory(directory));
   Result<FileDescriptor> file =
-      OpenFile(path / kLogDirectory / "up.lock", O_RDWR | O_CREAT | O_NOFOLLOW);
+      OpenTrustedFile(path / kLogDirectory / "up.lock", O_RDWR | O_CREAT | O_NOFOLLOW);
   if (!file.ok()) return FileDescriptor();
   const auto try_lock = [&] {
     return flock(file->get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;

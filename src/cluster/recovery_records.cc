@@ -14,6 +14,7 @@
 #include "base/checksum.h"
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/trusted_files.h"
 #include "protocol/codec.h"
 #include "raft/record_file.h"
 
@@ -134,7 +135,7 @@ Result<StreamTable> ReadStreamTable(const std::filesystem::path& directory,
       !refused_epochs->empty() && (epochs->empty() || epochs->back() < refused_epochs->back());
   if (!is_outdated && epochs->empty())
     return Status(ErrorCode::kNotFound, "no stream table has been saved");
-  const Result<Bytes> bytes = ReadFile(
+  const Result<Bytes> bytes = ReadTrustedFile(
       is_outdated
           ? MakeTablePath(directory, MakeOutdatedTablePrefix(space_id), refused_epochs->back())
           : MakeTablePath(directory, MakeStreamTablePrefix(space_id), epochs->back()),

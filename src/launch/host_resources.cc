@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/trusted_files.h"
 #include "store/cgroup_limits.h"
 
 namespace rostrum {
@@ -15,12 +16,8 @@ Result<fs::path> PrepareDataDirectory(const fs::path& path) {
   const fs::path directory =
       path.empty() ? fs::path(fmt::format("/var/tmp/rostrum-{}", geteuid())) : fs::absolute(path);
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
-  struct stat attributes {};
-  if (path.empty() &&
-      (lstat(directory.c_str(), &attributes) != 0 || attributes.st_uid != geteuid())) {
-    return MakeError(ErrorCode::kPermissionDenied, "{} belongs to another user; pass --data-dir",
-                     directory.string());
-  }
+  if (const Status status = CheckHasTrustedOwner(directory); !status.ok())
+    return Status(status.code(), "--data-dir: " + status.message());
   return directory;
 }
 
@@ -29,6 +26,8 @@ Result<fs::path> PrepareSpillDirectory(const fs::path& spill_directory,
   if (spill_directory.empty()) return data_directory;
   if (const Status status = CreatePrivateDirectory(spill_directory); !status.ok())
     return Status(status.code(), "cannot write to --spill-dir: " + status.message());
+  if (const Status status = CheckHasTrustedOwner(spill_directory); !status.ok())
+    return Status(status.code(), "--spill-dir: " + status.message());
   if (std::error_code error; fs::equivalent(spill_directory, data_directory, error)) {
     return MakeError(ErrorCode::kInvalidArgument, "--spill-dir and --data-dir are both {:?}",
                      data_directory.string());

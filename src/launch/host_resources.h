@@ -9,7 +9,8 @@
 namespace rostrum {
 
 // Creates `path` and returns it as an absolute path. An empty `path` selects /var/tmp/rostrum-UID,
-// because /tmp is often in RAM and does not survive a reboot.
+// because /tmp is often in RAM and does not survive a reboot. Both functions refuse a directory of
+// another user than root, and never change the mode of an existing one.
 Result<std::filesystem::path> PrepareDataDirectory(const std::filesystem::path& path);
 
 // Creates `spill_directory`, which is absolute. Returns it, or `data_directory` if it is empty.

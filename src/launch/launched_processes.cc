@@ -1,12 +1,13 @@
 #include "launch/launched_processes.h"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
 
 #include <deque>
 #include <fstream>
 
 #include "base/errors.h"
-#include "base/file.h"
+#include "base/trusted_files.h"
 #include "protocol/space_directory.h"
 
 namespace rostrum {
@@ -34,7 +35,8 @@ std::filesystem::path GetLogPath(const std::filesystem::path& space_path, std::s
 Status LaunchedProcesses::Spawn(const std::string& name, std::vector<std::string> arguments) {
   entries_.erase(name);
   const std::filesystem::path log_path = GetLogPath(space_path_, name);
-  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(log_path.parent_path()));
+  ROSTRUM_RETURN_IF_ERROR(PreparePrivateDirectory(log_path.parent_path()));
+  ROSTRUM_RETURN_IF_ERROR(OpenTrustedFile(log_path, O_RDWR | O_CREAT));
   std::error_code error;
   const uint64_t log_size = std::filesystem::file_size(log_path, error);
   Result<Process> process = Process::Spawn(

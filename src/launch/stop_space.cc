@@ -27,6 +27,13 @@ bool MayRunRemotely(const ProcessRecord& record) {
   return record.pid != 0 && record.host != GetHostName();
 }
 
+// Guards a deletion against a damaged record. A system call would read `path` only up to a NUL.
+bool IsNodeDirectory(const SpaceDirectory& space, const ProcessRecord& record,
+                     const std::filesystem::path& path) {
+  return path.native().find('\0') == std::string::npos &&
+         path == space.GetNodeDirectory(path.parent_path(), record.name);
+}
+
 // Returns the names that still satisfy `is_running` after `timeout`.
 std::vector<std::string> WaitForExits(std::vector<std::string> names,
                                       const std::function<bool(const std::string&)>& is_running,
@@ -183,11 +190,9 @@ Result<std::vector<std::string>> StopSpace(const SpaceDirectory& space,
 
 Status DeleteSpace(const SpaceDirectory& space) {
   for (const ProcessRecord& record : ListProcessRecords(space.path())) {
-    // The suffix guards against a damaged record.
-    if (record.host == GetHostName() && record.node_directory.ends_with(space.GetId())) {
+    if (record.host == GetHostName() && IsNodeDirectory(space, record, record.node_directory))
       ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(record.node_directory));
-    }
-    if (record.shared_directory.ends_with(space.GetId()))
+    if (IsNodeDirectory(space, record, record.shared_directory))
       ROSTRUM_RETURN_IF_ERROR(RemoveSharedDirectory(record.shared_directory));
   }
   ROSTRUM_RETURN_IF_ERROR(RemoveProcessRecords(space.path()));

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/trusted_files.h"
 
 namespace rostrum {
 
@@ -22,7 +23,7 @@ void LogFile::AppendText(std::string_view text) {
 }
 
 Status LogFile::Reopen() {
-  Result<FileDescriptor> file = OpenFile(path_, O_WRONLY | O_CREAT | O_APPEND);
+  Result<FileDescriptor> file = OpenTrustedFile(path_, O_WRONLY | O_CREAT | O_APPEND);
   ROSTRUM_RETURN_IF_ERROR(file);
   file_ = std::move(*file);
   dup2(file_.get(), STDERR_FILENO);  // For the report of a fatal error.

@@ -1,15 +1,13 @@
 #include "node/node_directory.h"
 
-#include <fcntl.h>
 #include <sys/file.h>
 
 #include <cerrno>
 
 #include "base/clock.h"
 #include "base/errors.h"
-#include "base/file.h"
-#include "base/file_access.h"
 #include "base/host.h"
+#include "base/trusted_files.h"
 #include "net/blocking_connect.h"
 
 namespace rostrum {
@@ -51,9 +49,7 @@ Result<FileDescriptor> LockNodeDirectory(const SpaceDirectory& space,
     ROSTRUM_RETURN_IF_ERROR(CheckNameIsUnused(space, *previous));
     ROSTRUM_RETURN_IF_ERROR(CheckIsNotLocalToAnotherHost(space, *previous, directory));
   }
-  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
-  ROSTRUM_RETURN_IF_ERROR(CheckIsOwned(directory));
-  Result<FileDescriptor> lock = OpenFile(directory, O_RDONLY | O_DIRECTORY);
+  Result<FileDescriptor> lock = PreparePrivateDirectory(directory);
   if (lock.ok() && flock(lock->get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
     return MakeError(ErrorCode::kAlreadyExists, "another process of node {:?} is using {}",
                      node_name, directory.string());

@@ -7,13 +7,14 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/trusted_files.h"
 
 namespace rostrum {
 
 // Returns kCorruption if the file does not convert to T.
 template <typename T>
 Result<T> ReadJsonFile(const std::filesystem::path& path, uint64_t max_size = 64 * kKiB) {
-  const Result<Bytes> text = ReadFile(path, max_size);
+  const Result<Bytes> text = ReadTrustedFile(path, max_size);
   ROSTRUM_RETURN_IF_ERROR(text);
   try {
     return nlohmann::json::parse(AsText(*text)).get<T>();

@@ -13,6 +13,7 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/file_access.h"
+#include "base/trusted_files.h"
 #include "protocol/json_file.h"
 #include "protocol/names.h"
 
@@ -135,7 +136,7 @@ Status CheckHasNoForeignEntries(const fs::path& directory) {
 }
 
 Result<SpaceSettings> ReadSettings(const fs::path& path) {
-  const Result<Bytes> text = ReadFile(path, kMaxFileBytes);
+  const Result<Bytes> text = ReadTrustedFile(path, kMaxFileBytes);
   ROSTRUM_RETURN_IF_ERROR(text);
   if (text->empty()) return MakeError(ErrorCode::kNotFound, "{:?} is empty", path.string());
   Result<SpaceSettings> settings = ParseSettings(AsText(*text));
@@ -164,7 +165,7 @@ Result<SpaceSettings> ReadSpaceSettings(const fs::path& directory) {
 }
 
 Result<SpaceToken> ReadToken(const fs::path& path) {
-  const Result<Bytes> text = ReadFile(path, kMaxFileBytes);
+  const Result<Bytes> text = ReadTrustedFile(path, kMaxFileBytes);
   ROSTRUM_RETURN_IF_ERROR(text);
   SpaceToken token{};
   size_t byte_count = 0;
@@ -222,7 +223,7 @@ Status ValidateContact(const NodeContact& contact) {
 Result<SpaceDirectory> SpaceDirectory::Create(const fs::path& path, const SpaceSettings& settings) {
   ROSTRUM_RETURN_IF_ERROR(ValidateSettings(settings));
   ROSTRUM_CHECK(sodium_init() >= 0);
-  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path));
+  ROSTRUM_RETURN_IF_ERROR(PreparePrivateDirectory(path));
   ROSTRUM_RETURN_IF_ERROR(CheckFilesArePrivate(path));
   ROSTRUM_RETURN_IF_ERROR(CheckHasNoForeignEntries(path));
   // The settings file is the commit point, so the token of an interrupted Create is reused.
@@ -252,6 +253,9 @@ Result<SpaceDirectory> SpaceDirectory::Open(const fs::path& path) {
   ROSTRUM_RETURN_IF_ERROR(settings);
   const Result<SpaceToken> token = ReadToken(path / kTokenFile);
   ROSTRUM_RETURN_IF_ERROR(token);
+  // This follows the reads, so that a mistyped path keeps its mode. Releases before 0.5 left the
+  // mode of an existing directory unchanged.
+  ROSTRUM_RETURN_IF_ERROR(OpenPrivateDirectory(path));
   SpaceDirectory space;
   space.path_ = path;
   space.settings_ = *settings;
@@ -348,7 +352,7 @@ Status SpaceDirectory::WriteShutdownRecord(std::string_view node_name, ByteView 
 
 Result<Bytes> SpaceDirectory::TakeShutdownRecord(std::string_view node_name) const {
   const fs::path path = path_ / kShutdownDirectory / EscapeLabel(node_name);
-  Result<Bytes> record = ReadFile(path, kMaxFileBytes);
+  Result<Bytes> record = ReadTrustedFile(path, kMaxFileBytes);
   if (record.code() == ErrorCode::kNotFound) return Bytes();
   ROSTRUM_RETURN_IF_ERROR(record);
   if (unlink(path.c_str()) != 0) return MakeSystemError("unlink " + path.string());
@@ -362,7 +366,7 @@ bool SpaceDirectory::HasShutdownRecord(std::string_view node_name) const {
 }
 
 Status SpaceDirectory::MarkStopped() const {
-  return OpenFile(path_ / kStoppedFile, O_WRONLY | O_CREAT).status();
+  return OpenTrustedFile(path_ / kStoppedFile, O_WRONLY | O_CREAT).status();
 }
 
 bool SpaceDirectory::IsMarkedStopped() const { return CanOpenFile(path_ / kStoppedFile); }
@@ -371,7 +375,8 @@ Status SpaceDirectory::MarkNodeRemoved(std::string_view node_name) const {
   ROSTRUM_RETURN_IF_ERROR(CheckIsNotReplaced(*this));
   const std::string file_name = EscapeLabel(node_name);
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path_ / kRemovedDirectory));
-  ROSTRUM_RETURN_IF_ERROR(OpenFile(path_ / kRemovedDirectory / file_name, O_WRONLY | O_CREAT));
+  ROSTRUM_RETURN_IF_ERROR(
+      OpenTrustedFile(path_ / kRemovedDirectory / file_name, O_WRONLY | O_CREAT));
   if (const Result<NodeContact> contact = ReadContact(node_name); contact.ok())
     unlink((path_ / kHostsDirectory / EscapeLabel(contact->host) / file_name).c_str());
   return RemoveFile(path_ / kContactsDirectory / file_name);
@@ -396,7 +401,7 @@ Status SpaceDirectory::WriteContact(const NodeContact& contact) const {
   ROSTRUM_RETURN_IF_ERROR(WriteJsonFile(path_ / kContactsDirectory / file_name, contact));
   const fs::path host_directory = path_ / kHostsDirectory / EscapeLabel(contact.host);
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(host_directory));
-  return OpenFile(host_directory / file_name, O_WRONLY | O_CREAT).status();
+  return OpenTrustedFile(host_directory / file_name, O_WRONLY | O_CREAT).status();
 }
 
 Result<NodeContact> SpaceDirectory::ReadContact(std::string_view node_name) const {

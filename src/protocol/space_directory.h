@@ -39,7 +39,8 @@ class SpaceDirectory {
   // Returns kAlreadyExists if `path` holds a space.
   static Result<SpaceDirectory> Create(const std::filesystem::path& path,
                                        const SpaceSettings& settings);
-  // Returns kNotFound if `path` does not hold a space yet.
+  // Returns kNotFound if `path` does not hold a space yet. Both functions make the directory
+  // private, and every read refuses a file that another user owns or can write.
   static Result<SpaceDirectory> Open(const std::filesystem::path& path);
 
   const std::filesystem::path& path() const { return path_; }

@@ -12,6 +12,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/trusted_files.h"
 #include "protocol/codec.h"
 #include "raft/log_file.h"
 #include "raft/record_file.h"
@@ -71,7 +72,7 @@ class ArchiveWriter {
 
  private:
   Status AppendFile(const std::filesystem::path& directory, ArchivePart part) {
-    const Result<FileDescriptor> source = OpenFile(GetPartPath(directory, part), O_RDONLY);
+    const Result<FileDescriptor> source = OpenTrustedFile(GetPartPath(directory, part), O_RDONLY);
     if (source.code() == ErrorCode::kNotFound) return {};
     ROSTRUM_RETURN_IF_ERROR(source);
     const Result<uint64_t> size = ReadSize(*source);
@@ -100,7 +101,7 @@ class ArchiveWriter {
 Status ExtractPart(const ArchivePart& part, const std::filesystem::path& directory) {
   const std::filesystem::path path = GetPartPath(directory, part);
   ROSTRUM_RETURN_IF_ERROR(CreateDurableDirectory(path.parent_path()));
-  const Result<FileDescriptor> file = OpenFile(path, O_WRONLY | O_CREAT);
+  const Result<FileDescriptor> file = OpenTrustedFile(path, O_WRONLY | O_CREAT);
   ROSTRUM_RETURN_IF_ERROR(file);
   ROSTRUM_RETURN_IF_ERROR(WriteAt(*file, part.offset, part.data));
   ROSTRUM_RETURN_IF_ERROR(SyncData(*file));
@@ -112,7 +113,7 @@ Status ExtractPart(const ArchivePart& part, const std::filesystem::path& directo
 Status WriteLogArchive(const std::filesystem::path& directory, const std::filesystem::path& path) {
   const Result<std::vector<uint64_t>> groups = ListNumberedFiles(directory, kGroupPrefix);
   ROSTRUM_RETURN_IF_ERROR(groups);
-  Result<FileDescriptor> file = OpenFile(path, O_WRONLY | O_CREAT | O_TRUNC);
+  Result<FileDescriptor> file = OpenTrustedFile(path, O_WRONLY | O_CREAT | O_TRUNC);
   ROSTRUM_RETURN_IF_ERROR(ClassifyWriteError(file.status()));
   ArchiveWriter writer(std::move(*file));
   for (const uint64_t group : *groups)
@@ -122,7 +123,7 @@ Status WriteLogArchive(const std::filesystem::path& directory, const std::filesy
 
 Status ExtractLogArchive(const std::filesystem::path& path,
                          const std::filesystem::path& directory) {
-  const Result<FileDescriptor> file = OpenFile(path, O_RDONLY);
+  const Result<FileDescriptor> file = OpenTrustedFile(path, O_RDONLY);
   ROSTRUM_RETURN_IF_ERROR(file);
   const Result<uint64_t> size = ReadSize(*file);
   ROSTRUM_RETURN_IF_ERROR(size);

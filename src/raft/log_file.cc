@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/trusted_files.h"
 #include "protocol/codec.h"
 #include "raft/record_file.h"
 
@@ -160,7 +161,7 @@ Status LogFile::CreateSegment() {
   }
   has_synced_write_ = false;
   Result<FileDescriptor> file =
-      OpenFile(GetSegmentPath(segments_.back().number), O_WRONLY | O_CREAT | O_TRUNC);
+      OpenTrustedFile(GetSegmentPath(segments_.back().number), O_WRONLY | O_CREAT | O_TRUNC);
   ROSTRUM_RETURN_IF_ERROR(file);
   file_ = std::move(*file);
   allocated_size_ = 0;

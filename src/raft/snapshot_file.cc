@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/log.h"
+#include "base/trusted_files.h"
 #include "protocol/codec.h"
 #include "raft/record_file.h"
 
@@ -127,7 +128,8 @@ Result<Bytes> SnapshotFile::ReadRecord(uint64_t begin, uint64_t end) const {
 
 Status SnapshotFile::CreatePendingFile() {
   ROSTRUM_RETURN_IF_ERROR(CreateDurableDirectory(directory_));
-  Result<FileDescriptor> file = OpenFile(directory_ / kPendingFileName, O_RDWR | O_CREAT | O_TRUNC);
+  Result<FileDescriptor> file =
+      OpenTrustedFile(directory_ / kPendingFileName, O_RDWR | O_CREAT | O_TRUNC);
   ROSTRUM_RETURN_IF_ERROR(file);
   pending_file_ = std::move(*file);
   Bytes header;

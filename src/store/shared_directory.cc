@@ -8,7 +8,7 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/file.h"
-#include "base/file_access.h"
+#include "base/trusted_files.h"
 
 namespace rostrum {
 namespace {
@@ -19,10 +19,9 @@ std::string GetLockPath(const std::filesystem::path& directory) {
 }
 
 Result<FileDescriptor> OpenLockFile(const std::filesystem::path& directory) {
-  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
-  ROSTRUM_RETURN_IF_ERROR(CheckIsOwned(directory));
+  ROSTRUM_RETURN_IF_ERROR(PreparePrivateDirectory(directory));
   ROSTRUM_RETURN_IF_ERROR(SyncDirectory(directory.parent_path()));
-  return OpenFile(GetLockPath(directory), O_RDWR | O_CREAT | O_NOFOLLOW);
+  return OpenTrustedFile(GetLockPath(directory), O_RDWR | O_CREAT | O_NOFOLLOW);
 }
 
 }  // namespace

@@ -13,8 +13,8 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/file.h"
-#include "base/file_access.h"
 #include "base/hash.h"
+#include "base/trusted_files.h"
 #include "console/text.h"
 #include "launch/run/mpirun_arguments.h"
 #include "launch/run/orphans.h"
@@ -130,10 +130,8 @@ std::optional<int> StageProcess::WaitForExit(Duration timeout) {
 
 Status StageProcess::Start(const StageHosts& hosts, const CallOptions& call) {
   const fs::path hostfile_path = directory_ / "hostfile";
-  for (const fs::path& directory : {directory_.parent_path(), directory_}) {
-    ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
-    ROSTRUM_RETURN_IF_ERROR(CheckIsOwned(directory));
-  }
+  for (const fs::path& directory : {directory_.parent_path(), directory_})
+    ROSTRUM_RETURN_IF_ERROR(PreparePrivateDirectory(directory));
   ROSTRUM_RETURN_IF_ERROR(WriteFileAtomically(
       hostfile_path, AsBytes(fmt::format("{}\n", fmt::join(hosts.healthy_hosts, "\n")))));
 

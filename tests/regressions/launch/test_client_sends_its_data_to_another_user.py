@@ -1,17 +1,4 @@
-"""A client puts its data into another user's space, without an error.
-
-Trigger: the owner has created the space directory with `mkdir` under the umask 002. `up` accepts
-it without a warning. A member of the group then renames `token` and the contacts, and copies those
-of a space of their own into the directory. Every later client reaches the other user's nodes over
-TCP. With any umask, `up` also accepts an empty directory that another user has created first, such
-as the predictable `$PWD/space-$SLURM_JOB_ID` of examples/slurm/campaign.sbatch.
-
-Cause: `CheckFilesArePrivate` (src/protocol/space_directory.cc) checks neither the owner nor the
-mode of the directory itself, and only `create`, `up` and `node` call it. `SpaceDirectory::Open`,
-which every client uses, accepts a token that another user owns and that all users can read.
-"""
-
-import pytest
+"""Another user cannot redirect the clients of a space to the nodes of another space."""
 
 from other_users import (
     NODE_OPTIONS,
@@ -53,11 +40,9 @@ def check_put_is_private(directory, umask, is_created_by_other_user=False):
         assert other.run_cli("get", "result/0", "-o-", check=False).stdout == ""
 
 
-@pytest.mark.xfail(strict=False)
 def test_another_user_cannot_read_a_put(disk_directory):
     check_put_is_private(disk_directory, umask="002")
 
 
-@pytest.mark.xfail(strict=False)
 def test_directory_of_another_user_is_refused(disk_directory):
     check_put_is_private(disk_directory, umask="077", is_created_by_other_user=True)

@@ -1,19 +1,7 @@
-"""`down --discard` kills processes and deletes directories that another user's files name.
-
-Trigger: the owner has created the space directory with `mkdir` under the umask 002, which `up`
-accepts, so a member of the group can rename and add entries. The same holds for any umask if the
-other user has created that path first, and a job script begins with `down --discard`.
-
-Cause: `RunDown` (src/cli/down_command.cc) does not call `CheckIsPrivate`. `SpaceStopper` signals
-each process in `processes/`, and `DeleteSpace` (src/launch/stop_space.cc) deletes each
-`shared_directory` that ends with the space's id. It compares a std::string, but the system call
-reads the path only up to its first NUL.
-"""
+"""`down --discard` ignores the process records of another user."""
 
 import hashlib
 import json
-
-import pytest
 
 from other_users import (
     NODE_OPTIONS,
@@ -49,7 +37,6 @@ def check_other_space_keeps_its_data(directory, umask):
         assert result.stdout == "acknowledged", result.stderr
 
 
-@pytest.mark.xfail(strict=False)
 def test_discard_does_not_kill_the_nodes_of_another_space(disk_directory):
     check_other_space_keeps_its_data(disk_directory, umask="002")
 
@@ -72,6 +59,5 @@ def check_private_directory_remains(directory, has_record):
     assert (home / "results.txt").exists()
 
 
-@pytest.mark.xfail(strict=False)
 def test_discard_does_not_delete_a_private_directory(disk_directory):
     check_private_directory_remains(disk_directory, has_record=True)

@@ -1,16 +1,6 @@
-"""`rostrum up` runs a command that another member of the group has chosen.
-
-Trigger: the owner has the umask 002, has created the space directory with `mkdir`, and keeps any
-file in it, here the output of `up`. A member of the group overwrites that file, and renames it to
-`up-options.json`. The next `up` takes `--hostfile` and `--ssh` from it.
-
-Cause: `CheckFilesArePrivate` (src/protocol/space_directory.cc) checks the owner of each entry, but
-the mode only of the token, and nothing about the directory itself.
-"""
+"""`rostrum up` takes no options from a file that another member of the group has written."""
 
 import json
-
-import pytest
 
 from harness import EXECUTABLE
 from other_users import (
@@ -48,6 +38,5 @@ def check_token_is_private(directory, umask):
         assert other.run_program("cat", copy, check=False).stdout == ""
 
 
-@pytest.mark.xfail(strict=False)
 def test_up_runs_no_command_of_another_user(disk_directory):
     check_token_is_private(disk_directory, umask="002")
