@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <csignal>
 #include <memory>
+#include <optional>
 #include <thread>
+#include <utility>
 
 #include "base/errors.h"
 #include "base/file.h"
@@ -82,13 +84,17 @@ Status RunRecordedNode(const SpaceDirectory& space, NodeOptions options, bool is
   if (!options.spill_directory.empty())
     record.shared_directory = space.GetNodeDirectory(options.spill_directory, options.name);
   if (!options.join_endpoints.empty()) record.min_member_count = 2;
-  if (const Result<ProcessRecord> previous = ReadProcessRecord(space.path(), options.name);
-      previous.ok()) {
+  const Result<ProcessRecord> previous = ReadProcessRecord(space.path(), options.name);
+  if (previous.ok())
     record.min_member_count = std::max(record.min_member_count, previous->min_member_count);
-  }
+  options.write_process_record = [path = space.path(), record] {
+    return WriteProcessRecord(path, record);
+  };
+  std::optional<NodeContact> member;  // The process that has the node's name in the last map.
   options.report_final_map = [&](const ClusterMap& map) {
     const NodeEntry* local_entry = map.FindNode(MakeNodeId(record.name));
     if (local_entry == nullptr) return;
+    member = local_entry->contact;
     record.min_member_count =
         std::ranges::count_if(map.nodes, [](const auto& node) { return !node.second.was_drained; });
     // A drain can finish after its command has timed out.
@@ -105,8 +111,14 @@ Status RunRecordedNode(const SpaceDirectory& space, NodeOptions options, bool is
   record.error = status.message();
   // By now, the name or the space directory can belong to another process.
   const Result<ProcessRecord> current = ReadProcessRecord(space.path(), options.name);
-  if (current.ok() && current->pid == getpid() && current->start_stamp == record.start_stamp)
-    std::ignore = WriteProcessRecord(space.path(), record);
+  if (!current.ok() || current->pid != getpid() || current->start_stamp != record.start_stamp)
+    return status;
+  // A process that was refused as a duplicate has replaced the records of the running one.
+  const bool has_replaced_member = status.code() == ErrorCode::kAlreadyExists && member &&
+                                   previous.ok() && previous->host == member->host &&
+                                   std::cmp_equal(previous->pid, member->pid);
+  std::ignore = WriteProcessRecord(space.path(), has_replaced_member ? *previous : record);
+  if (has_replaced_member) std::ignore = space.WriteContact(*member);
   return status;
 }
 

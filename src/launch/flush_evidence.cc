@@ -1,7 +1,6 @@
 #include "launch/flush_evidence.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "base/errors.h"
 #include "console/text.h"
@@ -26,6 +25,14 @@ void FlushEvidence::AddReport(const ShutdownReport& report) {
   if (report.epoch > newest_report_.epoch) newest_report_ = report;
 }
 
+void FlushEvidence::RetractConfirmation(const std::string& node_name) {
+  confirmed_names_.erase(node_name);
+  const auto& members = newest_report_.stopped_nodes;
+  const auto member = std::ranges::find(members, node_name, &UnconfirmedNode::name);
+  newest_report_.unconfirmed_nodes.push_back(member != members.end() ? *member
+                                                                     : UnconfirmedNode{node_name});
+}
+
 Result<std::vector<std::string>> FlushEvidence::CheckDataIsSaved() const {
   if (newest_report_.epoch == Epoch{} || space_.IsMarkedStopped()) {
     ROSTRUM_RETURN_IF_ERROR(CheckRecords());
@@ -36,19 +43,22 @@ Result<std::vector<std::string>> FlushEvidence::CheckDataIsSaved() const {
 
 // Only a node that shares this directory would delete the mark when it starts again.
 void FlushEvidence::RecordSuccess() const {
-  const auto has_record = std::bind_front(&SpaceDirectory::HasShutdownRecord, &space_);
+  const auto has_record = [this](const std::string& name) {
+    return space_.HasShutdownRecord(name);
+  };
   if (std::ranges::all_of(confirmed_names_, has_record)) std::ignore = space_.MarkStopped();
 }
 
-bool FlushEvidence::HasFlushed(const std::string& node_name) const {
-  return confirmed_names_.contains(node_name) || space_.HasShutdownRecord(node_name);
+bool FlushEvidence::HasFlushed(const std::string& node_name, Incarnation min_incarnation) const {
+  return confirmed_names_.contains(node_name) ||
+         space_.HasShutdownRecord(node_name, min_incarnation);
 }
 
 Result<std::vector<std::string>> FlushEvidence::CheckReport(const ShutdownReport& report) const {
   std::vector<std::string> names;
   std::set<DomainId> domains;
   for (const UnconfirmedNode& node : report.unconfirmed_nodes) {
-    if (HasFlushed(node.name)) continue;
+    if (HasFlushed(node.name, node.incarnation)) continue;
     names.push_back(node.name);
     domains.insert(node.domain);
   }
@@ -62,7 +72,7 @@ Status FlushEvidence::CheckRecords() const {
   Result<std::vector<std::string>> names = space_.ListNodeNames();
   ROSTRUM_RETURN_IF_ERROR(names);
   const size_t contact_count = names->size();
-  std::erase_if(*names, std::bind_front(&FlushEvidence::HasFlushed, this));
+  std::erase_if(*names, [this](const std::string& name) { return HasFlushed(name, {}); });
   if (!names->empty()) return MakeUnflushedError(*names);
   const auto has_all_contacts = [&](const ProcessRecord& record) {
     return record.min_member_count <= contact_count;

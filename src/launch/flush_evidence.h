@@ -16,6 +16,8 @@ class FlushEvidence {
   explicit FlushEvidence(const SpaceDirectory& space) : space_(space) {}
 
   void AddReport(const ShutdownReport& report);
+  // For a node that has crashed between its confirmation and the save of its logs.
+  void RetractConfirmation(const std::string& node_name);
 
   // Returns the nodes that have not flushed, if other nodes have saved all of their versions.
   // Otherwise the error names them.
@@ -25,7 +27,7 @@ class FlushEvidence {
   void RecordSuccess() const;
 
  private:
-  bool HasFlushed(const std::string& node_name) const;
+  bool HasFlushed(const std::string& node_name, Incarnation min_incarnation) const;
   Result<std::vector<std::string>> CheckReport(const ShutdownReport& report) const;
   Status CheckRecords() const;
 

@@ -2,9 +2,34 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <set>
 
 namespace rostrum {
+
+void UpdateNodeNames(NodeNamesByHost& assignment, const NodeNamesByHost& changes) {
+  std::set<std::string> names;
+  for (const auto& [host, name] : changes) names.insert(name);
+  std::erase_if(assignment, [&](const auto& entry) { return names.contains(entry.second); });
+  for (const auto& [host, name] : changes) assignment[host] = name;
+}
+
+std::vector<std::string> SelectMembers(const MemberList& members, const std::vector<Host>& hosts,
+                                       const NodeNamesByHost& assignment) {
+  std::set<std::string> resident_names;
+  for (const Host& host : hosts) {
+    const auto entry = assignment.find(host.name);
+    resident_names.insert(entry == assignment.end() ? host.name : entry->second);
+  }
+  std::vector<std::string> names = members.live_names;
+  std::ranges::sort(names, {}, [&](const std::string& name) {
+    return std::pair(!resident_names.contains(name), std::string_view(name));
+  });
+  names.insert(names.end(), members.dead_names.begin(), members.dead_names.end());
+  names.resize(std::min(names.size(), hosts.size()));
+  std::ranges::sort(names);  // Neighbors in one rack then tend to stay neighbors.
+  return names;
+}
 
 NodeNamesByHost AssignNodeNames(const std::vector<Host>& hosts,
                                 const std::vector<std::string>& existing_names,

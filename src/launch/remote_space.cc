@@ -40,8 +40,8 @@ Status CheckHostsHoldSpace(const SpaceDirectory& space,
       space.path().string(), SummarizeList(previous_names));
 }
 
-// Returns the nodes of a stopped space that should get a host: the latest to start or exit.
-// A node that died earlier has been repaired, and its replacement has the data.
+// Estimates SelectMembers for a space that has no member list, because an earlier release has
+// stopped it: the latest nodes to start or exit.
 std::vector<std::string> ListMovableNames(const SpaceDirectory& space,
                                           const std::vector<std::string>& names,
                                           size_t host_count) {
@@ -63,50 +63,71 @@ std::vector<std::string> ListMovableNames(const SpaceDirectory& space,
   return movable_names;
 }
 
+struct RunningNodes {
+  std::set<std::string> names;
+  bool has_controller = false;  // Otherwise they may only have missed the stop of the others.
+};
+
+// Only a reply counts, because the map of a node that has outlived the others still lists them.
+RunningNodes ListRunningNodes(const SpaceDirectory& space) {
+  const auto admin = AdminClient::Connect({.space = space.path()}, {kProbeTimeout});
+  if (!admin.ok()) return {};
+  const Result<SpaceStatus> status = (*admin)->Call(session::StatusRequest{kProbeTimeout});
+  if (!status.ok()) return {};
+  RunningNodes running{.has_controller = !status->controller.leader.empty()};
+  for (const NodeStatus& node : status->nodes) {
+    if (node.is_ready) running.names.insert(node.entry.contact.name);
+  }
+  return running;
+}
+
+// Returns the nodes of a stopped space that should get a host. A failed `up` may have moved them in
+// `assignment`, so this returns them to the hosts that may have their last logs.
+std::vector<std::string> PlanResume(const SpaceDirectory& space, const std::vector<Host>& hosts,
+                                    const std::vector<std::string>& names,
+                                    NodeNamesByHost& assignment) {
+  Result<MemberList> members = ReadMemberList(space);
+  if (!members.ok()) return ListMovableNames(space, names, hosts.size());
+  NodeNamesByHost last_assignment;
+  for (const Host& host : hosts) last_assignment.insert(members->node_names.extract(host.name));
+  UpdateNodeNames(assignment, last_assignment);
+  std::set<std::string> unlisted_names(names.begin(), names.end());
+  for (std::vector<std::string>* list : {&members->live_names, &members->dead_names}) {
+    std::erase_if(*list, std::bind_front(&SpaceDirectory::IsNodeRemoved, &space));
+    for (const std::string& name : *list) unlisted_names.erase(name);
+  }
+  // These have never joined, or only just before a crash.
+  std::ranges::copy(unlisted_names, std::back_inserter(members->dead_names));
+  return SelectMembers(*members, hosts, assignment);
+}
+
 // With spill_dir the data is on no host, so a stopped space resumes on others.
 Result<NodeNamesByHost> ChooseNodeNames(const SpaceDirectory& space, const std::vector<Host>& hosts,
                                         const std::vector<std::string>& previous_names,
-                                        bool is_stopped) {
+                                        const RunningNodes& running) {
   if (space.settings().spill_directory.empty()) {
-    if (is_stopped) ROSTRUM_RETURN_IF_ERROR(CheckHostsHoldSpace(space, previous_names, hosts));
+    if (!previous_names.empty() && running.names.empty())
+      ROSTRUM_RETURN_IF_ERROR(CheckHostsHoldSpace(space, previous_names, hosts));
     return AssignNodeNames(hosts, {}, {}, {});
   }
-  const std::filesystem::path path = space.path() / kNodeNamesFile;
-  Result<NodeNamesByHost> previous = ReadJsonFile<NodeNamesByHost>(path, 16 * kMiB);
-  if (previous.code() == ErrorCode::kNotFound) previous = NodeNamesByHost();
+  Result<NodeNamesByHost> previous = ReadNodeNames(space);
   ROSTRUM_RETURN_IF_ERROR(previous);
-  NodeNamesByHost names =
-      AssignNodeNames(hosts, previous_names, *previous,
-                      is_stopped ? ListMovableNames(space, previous_names, hosts.size())
-                                 : std::vector<std::string>());
-  // A host that this command omits may still run its node.
-  std::set<std::string> assigned_names;
-  for (const auto& [host, name] : names) assigned_names.insert(name);
+  const bool is_stopped = !previous_names.empty() && !running.has_controller;
+  std::vector<std::string> movable_names;
+  if (is_stopped) movable_names = PlanResume(space, hosts, previous_names, *previous);
+  NodeNamesByHost names = AssignNodeNames(hosts, previous_names, *previous, movable_names);
+  std::set<std::string> placed_names = running.names;
+  for (const auto& [host, name] : names) placed_names.insert(name);
   std::vector<std::string> omitted_names;
-  std::ranges::set_difference(previous_names, assigned_names, std::back_inserter(omitted_names));
+  std::ranges::set_difference(previous_names, placed_names, std::back_inserter(omitted_names));
   if (is_stopped && !omitted_names.empty()) {
     PrintError(fmt::format(
         "warning: no host is left for these nodes, so their replicas stay unavailable: {}; add "
         "hosts, or `rostrum node-remove` those that were replaced",
         SummarizeList(omitted_names)));
   }
-  std::erase_if(*previous,
-                [&](const auto& entry) { return assigned_names.contains(entry.second); });
-  previous->insert(names.begin(), names.end());
-  ROSTRUM_RETURN_IF_ERROR(WriteJsonFile(path, *previous));
-  return names;
-}
-
-// Only a reply counts, because the map of a node that has outlived the others still lists them.
-std::set<std::string> ListRunningNodes(const SpaceDirectory& space) {
-  std::set<std::string> names;
-  const auto admin = AdminClient::Connect({.space = space.path()}, {kProbeTimeout});
-  if (!admin.ok()) return names;
-  const Result<SpaceStatus> status = (*admin)->Call(session::StatusRequest{kProbeTimeout});
-  if (!status.ok()) return names;
-  for (const NodeStatus& node : status->nodes) {
-    if (node.is_ready) names.insert(node.entry.contact.name);
-  }
+  UpdateNodeNames(*previous, names);  // A host that this command omits may still run its node.
+  ROSTRUM_RETURN_IF_ERROR(WriteJsonFile(space.path() / kNodeNamesFile, *previous));
   return names;
 }
 
@@ -215,11 +236,9 @@ Result<SpaceStatus> StartRemoteSpace(const SpaceDirectory& space, const RemoteSp
                                      const CallOptions& call) {
   const Result<std::vector<std::string>> previous_names = space.ListNodeNames();
   ROSTRUM_RETURN_IF_ERROR(previous_names);
-  std::set<std::string> running_names;
-  if (!previous_names->empty()) running_names = ListRunningNodes(space);
-  const bool is_stopped = !previous_names->empty() && running_names.empty();
+  const RunningNodes running = previous_names->empty() ? RunningNodes() : ListRunningNodes(space);
   const Result<NodeNamesByHost> node_names =
-      ChooseNodeNames(space, options.hosts, *previous_names, is_stopped);
+      ChooseNodeNames(space, options.hosts, *previous_names, running);
   ROSTRUM_RETURN_IF_ERROR(node_names);
   std::set<std::string> names;
   std::vector<Host> hosts;
@@ -227,13 +246,13 @@ Result<SpaceStatus> StartRemoteSpace(const SpaceDirectory& space, const RemoteSp
     const std::string& name = node_names->at(host.name);
     if (space.IsNodeRemoved(name)) continue;
     names.insert(name);
-    if (!running_names.contains(name)) hosts.push_back(host);
+    if (!running.names.contains(name)) hosts.push_back(host);
   }
   StartupMonitor monitor(
       space, names, LimitMinNodeCount(options.min_node_count, options.hosts.size(), names.size()),
       call);
   for (const std::string& name : names) {
-    if (running_names.contains(name)) monitor.AddRunningNode(name);
+    if (running.names.contains(name)) monitor.AddRunningNode(name);
   }
   return RemoteLaunch(space, options, *node_names).StartNodes(std::move(hosts), monitor);
 }

@@ -3,16 +3,19 @@
 #include <algorithm>
 #include <csignal>
 #include <map>
+#include <mutex>
 #include <set>
 
 #include "base/clock.h"
 #include "base/file.h"
 #include "base/host.h"
+#include "base/parallel.h"
 #include "client/admin_client.h"
 #include "console/text.h"
 #include "launch/flush_evidence.h"
 #include "launch/process.h"
 #include "launch/process_record.h"
+#include "net/blocking_connect.h"
 #include "store/shared_directory.h"
 
 namespace rostrum {
@@ -22,6 +25,7 @@ namespace {
 constexpr Duration kResponseTimeout = std::chrono::seconds(10);
 // The time to find a node that runs although no process record says so.
 constexpr Duration kStopProbeTimeout = std::chrono::seconds(2);
+constexpr size_t kMaxConcurrentProbes = 64;
 
 bool MayRunRemotely(const ProcessRecord& record) {
   return record.pid != 0 && record.host != GetHostName();
@@ -70,7 +74,7 @@ class SpaceStopper {
       if (evidence.CheckDataIsSaved().ok()) break;
     }
     ROSTRUM_RETURN_IF_ERROR(EndLocalProcesses(SIGTERM));
-    ROSTRUM_RETURN_IF_ERROR(WaitForSavedLogs());
+    ROSTRUM_RETURN_IF_ERROR(WaitForSavedLogs(evidence));
     Result<std::vector<std::string>> unflushed_names = evidence.CheckDataIsSaved();
     if (unflushed_names.ok()) evidence.RecordSuccess();
     return unflushed_names;
@@ -134,21 +138,52 @@ class SpaceStopper {
     return report;
   }
 
+  // Returns those of `names` that accept no connection for kResponseTimeout, although their process
+  // records show no exit. A node accepts connections until it has written its shutdown record.
+  std::vector<std::string> ListSilentNodes(std::vector<std::string> names) const {
+    std::set<std::string> responsive_names;
+    std::mutex mutex;
+    RunInParallel(names.size(), kMaxConcurrentProbes, [&](size_t index) {
+      const std::string& name = names[index];
+      const TimePoint deadline = Clock::now() + kResponseTimeout;
+      const auto is_responsive = [&] {
+        const Result<NodeContact> contact = space_.ReadContact(name);
+        const Result<ProcessRecord> record = ReadProcessRecord(space_.path(), name);
+        return !contact.ok() || !record.ok() || !MayRunRemotely(*record) ||
+               ConnectTcp(*contact, Plane::kSession, space_.token(), deadline).ok();
+      };
+      if (!PollUntil(is_responsive, kResponseTimeout)) return;
+      const std::lock_guard lock(mutex);
+      responsive_names.insert(name);
+    });
+    std::erase_if(names, [&](const std::string& name) { return responsive_names.contains(name); });
+    return names;
+  }
+
   // A node confirms its stop before it saves its logs, and writes its shutdown record afterwards.
-  Status WaitForSavedLogs() const {
+  Status WaitForSavedLogs(FlushEvidence& evidence) const {
     std::vector<std::string> names;
     for (const ProcessRecord& record : ListProcessRecords(space_.path())) {
       if (!record.shared_directory.empty() && stopped_names_.contains(record.name))
         names.push_back(record.name);
     }
-    const auto has_saved = std::bind_front(&SpaceDirectory::HasShutdownRecord, &space_);
     const auto is_saving = [&](const std::string& name) {
-      if (has_saved(name)) return false;
+      if (space_.HasShutdownRecord(name)) return false;
       const Result<ProcessRecord> record = ReadProcessRecord(space_.path(), name);
       return record.ok() && (record->IsRunningLocally() || MayRunRemotely(*record));
     };
-    WaitForExits(names, is_saving, std::max(GetTimeLeft(), kResponseTimeout));
-    std::erase_if(names, has_saved);
+    std::vector<std::string> saving_names = WaitForExits(names, is_saving, kStopProbeTimeout);
+    do {
+      for (const std::string& name : ListSilentNodes(saving_names)) {
+        if (!is_saving(name)) continue;
+        evidence.RetractConfirmation(name);
+        std::erase(names, name);
+        std::erase(saving_names, name);
+      }
+      saving_names = WaitForExits(saving_names, is_saving, kStopProbeTimeout);
+    } while (!saving_names.empty() && GetTimeLeft() > Duration());
+    std::erase_if(names,
+                  [this](const std::string& name) { return space_.HasShutdownRecord(name); });
     if (names.empty()) return {};
     const Result<ProcessRecord> record = ReadProcessRecord(space_.path(), names.front());
     return MakeError(ErrorCode::kUnavailable,

@@ -55,7 +55,11 @@ Node::Node(NodeEnvironment environment)
       admin_(AdminService::Create(environment_.data_rpc, data_view_, leaders_,
                                   {.get_usage = [this] { return GetUsage(); },
                                    .stop_claiming = [this] { StopClaiming(); },
-                                   .flush_replicas = [this] { return SyncAllReplicas(); },
+                                   .flush_replicas =
+                                       [this] {
+                                         environment_.on_flush();
+                                         return SyncAllReplicas();
+                                       },
                                    .stop_process = environment_.on_shutdown,
                                    .is_exiting = [this] { return data_view_.is_exiting(); }})),
       consensus_view_(environment_.consensus_rpc.loop(), environment_.contact.GetId(),

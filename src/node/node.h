@@ -43,6 +43,8 @@ struct NodeEnvironment {
   uint64_t space_directory_id = 0;       // See NodeEntry.
   bool has_logs_in_ram = false;          // See NodeCapacity.
   PutTunables put_tunables;
+  // Runs on the data plane's loop when `rostrum down` or a drain begins a flush.
+  std::function<void()> on_flush = [] {};
 };
 
 // The services of one node, connected to one another. Construct and destroy it while no loop runs.

@@ -9,6 +9,7 @@
 #include <ctime>
 #include <future>
 #include <memory>
+#include <set>
 #include <thread>
 
 #include "base/errors.h"
@@ -27,6 +28,7 @@
 #include "node/memory_reserve.h"
 #include "node/node.h"
 #include "node/node_log.h"
+#include "node/record_keeper.h"
 #include "node/saved_logs.h"
 #include "node/space_watcher.h"
 #include "node/stop_requests.h"
@@ -64,6 +66,17 @@ std::filesystem::path GetSharedDirectory(const SpaceDirectory& space, const Node
   return space.GetNodeDirectory(options.spill_directory, options.name);
 }
 
+// True if no tolerated failure can roll back the node's logs together with its space directory.
+bool HasIndependentSpaceDirectory(const ClusterMap& map, NodeId node) {
+  const NodeEntry* local_entry = map.FindNode(node);
+  if (local_entry == nullptr) return false;
+  std::set<DomainId> domains;
+  for (const auto& [id, entry] : map.nodes) {
+    if (entry.space_directory_id == local_entry->space_directory_id) domains.insert(entry.domain);
+  }
+  return domains.size() > std::max(map.tolerated_failures, 1U);
+}
+
 // A Node with its sockets, threads and files. Members are destroyed before what they use.
 class NodeProcess {
  public:
@@ -85,9 +98,9 @@ class NodeProcess {
                        const std::shared_ptr<LogReserve>& log_reserve);
   // Runs `step` on the loop of `plane`, and waits until it ends or the space is discarded.
   StopRequest RunShutdownStep(Plane plane, TaskGroup& tasks, Task<> (NodeProcess::*step)());
-  Task<> RestoreContactAfterRejoins(NodeContact contact);
   Task<> SyncReplicas();
   Task<> StopConsensus();
+  void StartEarlySave();
   Task<> SaveLogsDuringFlush();
   Task<Status> SaveLogs();
 
@@ -114,9 +127,14 @@ class NodeProcess {
   std::optional<MtuMonitor> mtu_monitor_;
   std::optional<LinkMonitor> link_monitor_;
   std::optional<ArchiveTaskRunner> archive_tasks_;
-  Bytes shutdown_record_;
-  ThreadPool contact_writer_{"contact", /*max_thread_count=*/1};
+  std::optional<RecordKeeper> record_keeper_;
+  ShutdownRecord shutdown_record_;  // The predecessor's, until the steps of the shutdown update it.
+  // These two are set at the end of the last flush.
+  bool has_map_ = false;
+  bool has_independent_record_ = false;
+  bool has_written_log_ = false;  // Belongs to the consensus plane.
   ThreadPool file_worker_{"data-directory", /*max_thread_count=*/1};
+  TaskGroup early_save_;
   TaskGroup data_tasks_;
   TaskGroup consensus_tasks_;
   std::jthread space_watcher_;
@@ -205,15 +223,15 @@ Status NodeProcess::OpenConsensus(const std::filesystem::path& directory,
   const std::filesystem::path path = directory / kRaftDirectory;
   ROSTRUM_RETURN_IF_ERROR(Assign(
       raft_storage_, saved_logs_
-                         ? raft::OpenFileStorage(loop, path)
+                         ? raft::OpenFileStorage(loop, path, [this] { has_written_log_ = true; })
                          : raft::OpenFileStorage(loop, path, defer_spill, release_reserve_file)));
   raft::HostOptions host_options{.tolerated_failures = settings.tolerated_failures,
                                  .election_timeout = settings.GetSuspicionTimeout(),
                                  .on_failure = on_failure_,
                                  .min_generations = seeds_->GetRecordedGenerations()};
   if (GetTuningValue("ROSTRUM_DEFERRED_APPENDS", 1) == 0) host_options.deferral_time = {};
-  ROSTRUM_RETURN_IF_ERROR(
-      Assign(host_options.shutdown_record, space_.TakeShutdownRecord(options_.name)));
+  ROSTRUM_RETURN_IF_ERROR(Assign(shutdown_record_, space_.TakeShutdownRecord(options_.name)));
+  host_options.shutdown_record = shutdown_record_.log_positions;
   raft_host_ = raft::Host::Create(consensus_rpc, *raft_storage_, host_options);
   return {};
 }
@@ -242,7 +260,11 @@ Status NodeProcess::Start(NodeContact contact, const std::filesystem::path& dire
                                 .use_idle_peer_placement = options_.use_idle_peer_placement,
                                 .directory_memory_bytes = memory_budget_.directory_bytes,
                                 .space_directory_id = *space_directory_id,
-                                .has_logs_in_ram = has_logs_in_ram_});
+                                .has_logs_in_ram = has_logs_in_ram_,
+                                .on_flush = [this] { StartEarlySave(); }});
+  shutdown_record_.socket_name = contact.socket_name;
+  record_keeper_.emplace(network_->GetRpc(Plane::kData).loop(), node_->view(), space_, contact,
+                         options_.write_process_record);
   mtu_monitor_.emplace(*network_, node_->view());
   link_monitor_.emplace(network_->GetRpc(Plane::kData), network_->GetProbeRpc(), node_->view(),
                         transfer_->resources(), [this] { mtu_monitor_->StartQuarantine(); });
@@ -262,34 +284,8 @@ Status NodeProcess::Start(NodeContact contact, const std::filesystem::path& dire
   Log(LogLevel::kInfo, "listening on {}:{}", contact.endpoint.address, contact.endpoint.port);
   // The node may have joined and accepted replicas during the write, so it flushes after an error.
   if (const Status status = space_.WriteContact(contact); !status.ok()) on_failure_(status);
-  network_->GetRpc(Plane::kData).loop().Post([this, contact] {
-    data_tasks_.Spawn(RestoreContactAfterRejoins(contact));
-  });
+  network_->GetRpc(Plane::kData).loop().Post([this] { record_keeper_->Start(); });
   return {};
-}
-
-// `rostrum node-remove` makes `rostrum up` omit a dead node. One that was only paused or cut off
-// rejoins and takes replicas again.
-Task<> NodeProcess::RestoreContactAfterRejoins(NodeContact contact) {
-  EventLoop& loop = network_->GetRpc(Plane::kData).loop();
-  ClusterView& view = node_->view();
-  const auto restore_contact = [this, contact] {
-    return space_.IsNodeRemoved(contact.name) ? space_.WriteContact(contact) : Status();
-  };
-  const auto is_up = [&] {
-    const NodeEntry* entry = view.map().FindNode(view.local_node());
-    return entry != nullptr && entry->state == NodeState::kUp;
-  };
-  for (Incarnation incarnation{};;) {
-    while (view.local_incarnation() <= incarnation) co_await view.WaitForChange();
-    if (std::exchange(incarnation, view.local_incarnation()) == Incarnation{}) continue;
-    // The command writes its mark after the removal commits, and so possibly after this rejoin.
-    const TimePoint deadline = loop.MakeDeadline(space_.settings().failure_timeout);
-    for (Status status; is_up() && (!status.ok() || !loop.HasPassed(deadline));) {
-      status = co_await contact_writer_.Run(loop, restore_contact);
-      co_await Sleep(loop, space_.settings().GetSuspicionTimeout());
-    }
-  }
 }
 
 StopRequest NodeProcess::RunUntilStopped() {
@@ -327,8 +323,7 @@ Task<> NodeProcess::SyncReplicas() {
     struct stat attributes {};
     return fstat(spill_parent_.get(), &attributes) == 0 && attributes.st_nlink == 0;
   };
-  TaskGroup early_save;
-  if (saved_logs_) early_save.Spawn(SaveLogsDuringFlush());
+  StartEarlySave();
   Status status = co_await node_->SyncAllReplicas();
   const TimePoint deadline = loop.MakeDeadline(kFlushRetryFactor * settings.failure_timeout);
   flush_retry_deadline_ = deadline;
@@ -341,30 +336,54 @@ Task<> NodeProcess::SyncReplicas() {
     co_await Sleep(loop, settings.GetSuspicionTimeout());
     status = co_await node_->SyncAllReplicas();
   }
+  early_save_.CancelAll();
+  const ClusterView& view = node_->view();
+  has_map_ = view.map().epoch != Epoch{};
+  has_independent_record_ = has_map_ ? HasIndependentSpaceDirectory(view.map(), view.local_node())
+                                     : !shutdown_record_.log_positions.empty();
+  shutdown_record_.incarnation = std::max(
+      {shutdown_record_.incarnation, record_keeper_->last_incarnation(), view.local_incarnation()});
   stop_requests_.PushRequest({Cause::kStepFinished, status});
 }
 
 Task<> NodeProcess::StopConsensus() {
-  shutdown_record_ = co_await raft_host_->Stop();
+  shutdown_record_.log_positions = co_await raft_host_->Stop();
+  if (!has_independent_record_) shutdown_record_.log_positions.clear();
   Status status;
   if (saved_logs_) status = co_await SaveLogs();
   stop_requests_.PushRequest({Cause::kStepFinished, status});
 }
 
 // A scheduler's SIGKILL may end a long flush, and what that has written is of no use without logs.
+// The save outlasts this node's flush, because `rostrum down` stops no node before all have
+// flushed.
+void NodeProcess::StartEarlySave() {
+  if (saved_logs_ && early_save_.GetTaskCount() == 0) early_save_.Spawn(SaveLogsDuringFlush());
+}
+
 Task<> NodeProcess::SaveLogsDuringFlush() {
   EventLoop& loop = network_->GetRpc(Plane::kData).loop();
-  const auto save = [this] { return saved_logs_->SaveAsConsumed(); };
-  for (bool is_saved = false; !is_saved;) {
-    co_await Sleep(loop, space_.settings().GetSuspicionTimeout());
+  const SpaceSettings& settings = space_.settings();
+  // Before the exit, the space may keep running, and the last save may need the reserved space.
+  const TimePoint deadline = loop.MakeDeadline(kFlushRetryFactor * settings.failure_timeout);
+  while (true) {
+    co_await Sleep(loop, settings.GetSuspicionTimeout());
+    const bool is_exiting = node_->view().is_exiting();
+    const auto save = [this, is_exiting] { return saved_logs_->SaveAsConsumed(is_exiting); };
     const Status status = co_await file_worker_.Run(loop, save);
-    is_saved = status.ok();
+    if (status.ok()) break;
+    const bool may_retry = status.code() != ErrorCode::kBackpressure && !loop.HasPassed(deadline);
+    if (!may_retry && !node_->view().is_exiting()) break;
   }
 }
 
 Task<Status> NodeProcess::SaveLogs() {
   EventLoop& loop = network_->GetRpc(Plane::kConsensus).loop();
-  const auto save = [this] { return saved_logs_->Save(); };
+  // Such a start has acknowledged nothing, and had the wrong host or --data-dir.
+  const bool is_void = saved_logs_->HasMissedLogs() && !has_map_ && !has_written_log_;
+  const auto save = [this, is_void] {
+    return is_void ? saved_logs_->RevokeStart() : saved_logs_->Save();
+  };
   while (true) {
     const Status status = co_await file_worker_.Run(loop, save);
     if (status.ok()) co_return status;

@@ -32,6 +32,8 @@ struct NodeOptions {
   bool use_local_spill_only = false;
   bool use_unpaced_spill = false;
   bool use_idle_peer_placement = false;  // See PutServices.
+  // Writes the record of this process again, after another process of the node has replaced it.
+  std::function<Status()> write_process_record = [] { return Status(); };
   // Receives the last cluster map, after the node has stopped.
   std::function<void(const ClusterMap&)> report_final_map;
 };

@@ -76,8 +76,8 @@ Status SavedLogs::Restore() {
   const bool is_archive_current = last_start_id != 0 && archive_id == last_start_id;
   bool is_current = last_start_id != 0 && std::ranges::binary_search(*local_ids, last_start_id);
   // Of two current copies, only the archive is known to be complete.
-  if (is_archive_current || (!is_current && archive_id > local_ids->back())) {
-    const Status status = ReplaceLocalLogs(archive_id);
+  if (is_archive_current || (!is_current && archive_id != 0)) {
+    const Status status = MergeArchive(archive_id, is_archive_current);
     if (status.ok()) {
       is_current = is_archive_current;
     } else if (status.code() == ErrorCode::kCorruption) {
@@ -87,6 +87,7 @@ Status SavedLogs::Restore() {
     }
   }
   if (!is_current) {
+    missed_start_id_ = last_start_id;
     if (last_start_id != 0) {
       Log(LogLevel::kWarning,
           "the logs of the node's last run were not saved; it votes only after it has caught up "
@@ -99,7 +100,8 @@ Status SavedLogs::Restore() {
   return RecordStart(last_start_id);
 }
 
-Status SavedLogs::ReplaceLocalLogs(uint64_t archive_id) const {
+// The archive may be that of a start which had missed the local logs, so it can lack their entries.
+Status SavedLogs::MergeArchive(uint64_t archive_id, bool is_current) const {
   const fs::path path = MakeNumberedPath(shared_directory_, kArchivePrefix, archive_id);
   const fs::path pending_directory = local_directory_ / "raft.pending";
   ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(pending_directory));
@@ -110,8 +112,9 @@ Status SavedLogs::ReplaceLocalLogs(uint64_t archive_id) const {
   }
   // Without a marker, what a crash leaves of the local logs is not current.
   ROSTRUM_RETURN_IF_ERROR(RemoveFilesBefore(local_directory_, kStartPrefix, UINT64_MAX));
-  ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(local_directory_ / kRaftDirectory));
-  return RenameDurably(pending_directory, local_directory_ / kRaftDirectory);
+  ROSTRUM_RETURN_IF_ERROR(
+      raft::MergeLogs(pending_directory, is_current, local_directory_ / kRaftDirectory));
+  return RemoveRecursively(pending_directory);
 }
 
 // The local directory has both ids while the shared one changes, so its logs stay current.
@@ -136,7 +139,7 @@ Status SavedLogs::Save() const {
       OpenFile(MakeNumberedPath(shared_directory_, kStartPrefix, start_id_), O_RDONLY));
   if (OpenFile(MakeNumberedPath(local_directory_, kStartPrefix, start_id_), O_RDONLY).code() !=
       ErrorCode::kNotFound) {
-    return WriteArchive(start_id_);
+    return WriteArchive(start_id_, /*may_free_space=*/true);
   }
   // The members write deleted files again, but may not have noticed yet.
   std::ignore = SaveAsConsumed();
@@ -144,12 +147,17 @@ Status SavedLogs::Save() const {
                    local_directory_.string());
 }
 
-Status SavedLogs::WriteArchive(uint64_t archive_id) const {
+Status SavedLogs::RevokeStart() const {
+  const fs::path marker = MakeNumberedPath(shared_directory_, kStartPrefix, start_id_);
+  return RenameDurably(marker, MakeNumberedPath(shared_directory_, kStartPrefix, missed_start_id_));
+}
+
+Status SavedLogs::WriteArchive(uint64_t archive_id, bool may_free_space) const {
   const fs::path path = MakeNumberedPath(shared_directory_, kPendingArchivePrefix, archive_id);
   Status status;
   do {
     status = raft::WriteLogArchive(local_directory_ / kRaftDirectory, path);
-  } while (status.code() == ErrorCode::kBackpressure && free_space_());
+  } while (status.code() == ErrorCode::kBackpressure && may_free_space && free_space_());
   if (status.ok())
     status = RenameDurably(path, MakeNumberedPath(shared_directory_, kArchivePrefix, archive_id));
   // Earlier archives only take space from here on.

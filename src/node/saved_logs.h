@@ -27,25 +27,33 @@ class SavedLogs {
         shared_directory_(std::move(shared_directory)),
         free_space_(std::move(free_space)) {}
 
-  // Puts the newest logs into the local directory, marks them as stale unless they are current, and
-  // durably records this start. Call it once, before the logs are opened.
+  // Puts each group's newest log into the local directory, marks it as stale unless it is current,
+  // and durably records this start. Call it once, before the logs are opened.
   Status Restore();
 
   // Saves the logs of stopped members, from which the next start resumes. Fails with kBackpressure
   // if the shared filesystem is full, and with kNotFound if a directory has been deleted.
   Status Save() const;
   // Saves the logs of running members, for `rostrum recover`.
-  Status SaveAsConsumed() const { return WriteArchive(start_id_ - 1); }
+  Status SaveAsConsumed(bool may_free_space = true) const {
+    return WriteArchive(start_id_ - 1, may_free_space);
+  }
+
+  // True if an earlier start has left current logs, which Restore has not found.
+  bool HasMissedLogs() const { return missed_start_id_ != 0; }
+  // Makes those logs current again. It replaces Save for a process that has not written a log.
+  Status RevokeStart() const;
 
  private:
-  Status ReplaceLocalLogs(uint64_t archive_id) const;
+  Status MergeArchive(uint64_t archive_id, bool is_current) const;
   Status RecordStart(uint64_t last_start_id) const;
-  Status WriteArchive(uint64_t archive_id) const;
+  Status WriteArchive(uint64_t archive_id, bool may_free_space) const;
 
   const std::filesystem::path local_directory_;
   const std::filesystem::path shared_directory_;
   const std::function<bool()> free_space_;
   uint64_t start_id_ = 0;  // Even, so that no start has the id of SaveAsConsumed.
+  uint64_t missed_start_id_ = 0;
 };
 
 // Fails if the node has run in `local_directory` with another choice of `has_spill_directory`. It

@@ -15,6 +15,7 @@ namespace rostrum {
 struct UnconfirmedNode {
   std::string name;
   DomainId domain{};
+  Incarnation incarnation{};
 };
 
 struct ShutdownReport {
@@ -24,6 +25,8 @@ struct ShutdownReport {
   std::vector<UnconfirmedNode> unconfirmed_nodes;
   // Every version has a replica outside any set of this many domains, as all shards have reported.
   uint32_t tolerated_domain_count = 0;
+  // The members among `stopped_names`. They may still fail before they have saved their logs.
+  std::vector<UnconfirmedNode> stopped_nodes;
 };
 
 namespace session {

@@ -14,6 +14,7 @@
 #include "base/file.h"
 #include "base/file_access.h"
 #include "base/trusted_files.h"
+#include "protocol/codec.h"
 #include "protocol/json_file.h"
 #include "protocol/names.h"
 
@@ -35,6 +36,9 @@ constexpr std::string_view kHostsDirectory = "contacts-by-host";
 constexpr std::string_view kShutdownDirectory = "shutdown-records";
 constexpr std::string_view kRemovedDirectory = "removed-nodes";
 constexpr std::string_view kStoppedFile = "stopped";
+// Before release 0.5, the file had only the log positions, which start with 0 only if they end
+// there.
+constexpr std::string_view kShutdownRecordHeader("\0rostrum-shutdown", 17);
 constexpr uint64_t kMaxFileBytes = 64 * kKiB;
 
 // Returns no value if `file_name` is not a result of EscapeLabel, such as a temporary file.
@@ -100,7 +104,7 @@ Status CheckFilesArePrivate(const fs::path& directory) {
        {kTokenFile, kSettingsFile, kInitializedFile, kStoppedFile, kSavedOptionsFile,
         kContactsDirectory, kHostsDirectory, kShutdownDirectory, kRemovedDirectory,
         kRecoveriesDirectory, kUnfinishedRestoreFile, kAncestryFile, kProcessRecordDirectory,
-        kLogDirectory, kNodeNamesFile}) {
+        kLogDirectory, kNodeNamesFile, kMemberListFile}) {
     const fs::path path = directory / name;
     const Status ownership = CheckIsOwned(path);
     if (ownership.code() != ErrorCode::kNotFound) ROSTRUM_RETURN_IF_ERROR(ownership);
@@ -121,7 +125,7 @@ Status CheckHasNoForeignEntries(const fs::path& directory) {
   for (const std::string_view name :
        {kContactsDirectory, kHostsDirectory, kShutdownDirectory, kRemovedDirectory,
         kRecoveriesDirectory, kStoppedFile, kInitializedFile, kUnfinishedRestoreFile, kAncestryFile,
-        kSavedOptionsFile, kNodeNamesFile}) {
+        kSavedOptionsFile, kNodeNamesFile, kMemberListFile}) {
     std::error_code error;
     // A space, also one that is being created at this moment, writes its token first.
     if (fs::is_empty(directory / name, error) || error || CanOpenFile(directory / kTokenFile) ||
@@ -185,6 +189,30 @@ Status CheckIsNotReplaced(const SpaceDirectory& space) {
   if (*token == space.token()) return {};
   return MakeError(ErrorCode::kAlreadyExists, "{:?} now holds another space",
                    space.path().string());
+}
+
+// Returns an empty record for a damaged file, which is always safe for a start.
+ShutdownRecord DecodeShutdownRecord(const Bytes& contents) {
+  if (!AsText(contents).starts_with(kShutdownRecordHeader)) return {.log_positions = contents};
+  const auto record =
+      Decode<ShutdownRecord>(ByteView(contents).subspan(kShutdownRecordHeader.size()));
+  return record.ok() ? *record : ShutdownRecord();
+}
+
+// Earlier releases also stored positions in a directory that no other node shared.
+bool MayBeRestoredCopy(const SpaceDirectory& space, const ShutdownRecord& record) {
+  if (record.socket_name.empty()) {
+    const Result<std::vector<std::string>> names = space.ListNodeNames();
+    return !names.ok() || names->size() <= 1;
+  }
+  const Result<uint64_t> directory_id = space.GetDirectoryId();
+  return !directory_id.ok() || *directory_id != record.space_directory_id;
+}
+
+bool IsOfEarlierProcess(const SpaceDirectory& space, std::string_view node_name,
+                        const ShutdownRecord& record) {
+  const Result<NodeContact> contact = space.ReadContact(node_name);
+  return contact.ok() && contact->socket_name != record.socket_name;
 }
 
 }  // namespace
@@ -337,32 +365,46 @@ Status SpaceDirectory::Remove() const {
   // An interrupted removal must not leave a usable token without the `initialized` file.
   for (const std::string_view name :
        {kHostsDirectory, kContactsDirectory, kShutdownDirectory, kRemovedDirectory,
-        kRecoveriesDirectory, kStoppedFile, kSettingsFile, kTokenFile, kInitializedFile}) {
+        kRecoveriesDirectory, kStoppedFile, kMemberListFile, kSettingsFile, kTokenFile,
+        kInitializedFile}) {
     ROSTRUM_RETURN_IF_ERROR(CheckIsNotReplaced(*this));
     ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(path_ / name));
   }
   return {};
 }
 
-Status SpaceDirectory::WriteShutdownRecord(std::string_view node_name, ByteView record) const {
+Status SpaceDirectory::WriteShutdownRecord(std::string_view node_name,
+                                           ShutdownRecord record) const {
   ROSTRUM_RETURN_IF_ERROR(CheckIsNotReplaced(*this));
+  if (IsOfEarlierProcess(*this, node_name, record)) return {};
+  if (const Result<uint64_t> id = GetDirectoryId(); id.ok()) record.space_directory_id = *id;
+  const std::string contents = fmt::format("{}{}", kShutdownRecordHeader, AsText(Encode(record)));
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path_ / kShutdownDirectory));
-  return WriteFileAtomically(path_ / kShutdownDirectory / EscapeLabel(node_name), record);
+  return WriteFileAtomically(path_ / kShutdownDirectory / EscapeLabel(node_name),
+                             AsBytes(contents));
 }
 
-Result<Bytes> SpaceDirectory::TakeShutdownRecord(std::string_view node_name) const {
+Result<ShutdownRecord> SpaceDirectory::TakeShutdownRecord(std::string_view node_name) const {
   const fs::path path = path_ / kShutdownDirectory / EscapeLabel(node_name);
-  Result<Bytes> record = ReadTrustedFile(path, kMaxFileBytes);
-  if (record.code() == ErrorCode::kNotFound) return Bytes();
-  ROSTRUM_RETURN_IF_ERROR(record);
+  const Result<Bytes> contents = ReadTrustedFile(path, kMaxFileBytes);
+  if (contents.code() == ErrorCode::kNotFound) return ShutdownRecord();
+  ROSTRUM_RETURN_IF_ERROR(contents);
   if (unlink(path.c_str()) != 0) return MakeSystemError("unlink " + path.string());
   ROSTRUM_RETURN_IF_ERROR(SyncDirectory(path.parent_path()));
+  ShutdownRecord record = DecodeShutdownRecord(*contents);
+  if (MayBeRestoredCopy(*this, record)) record.log_positions.clear();
   return record;
 }
 
-bool SpaceDirectory::HasShutdownRecord(std::string_view node_name) const {
-  return CanOpenFile(path_ / kShutdownDirectory) &&
-         CanOpenFile(path_ / kShutdownDirectory / EscapeLabel(node_name));
+bool SpaceDirectory::HasShutdownRecord(std::string_view node_name,
+                                       Incarnation min_incarnation) const {
+  if (!CanOpenFile(path_ / kShutdownDirectory)) return false;
+  const Result<Bytes> contents =
+      ReadTrustedFile(path_ / kShutdownDirectory / EscapeLabel(node_name), kMaxFileBytes);
+  if (!contents.ok()) return false;
+  const ShutdownRecord record = DecodeShutdownRecord(*contents);
+  if (record.socket_name.empty()) return !record.log_positions.empty();
+  return record.incarnation >= min_incarnation && !IsOfEarlierProcess(*this, node_name, record);
 }
 
 Status SpaceDirectory::MarkStopped() const {

@@ -5,9 +5,9 @@
 #include <string_view>
 #include <vector>
 
-#include "base/bytes.h"
 #include "protocol/contact.h"
 #include "protocol/recovery_generation.h"
+#include "protocol/shutdown_record.h"
 #include "protocol/space_settings.h"
 #include "rostrum/status.h"
 
@@ -20,6 +20,7 @@ inline constexpr std::string_view kProcessRecordDirectory = "processes";
 // the next one.
 inline constexpr std::string_view kSavedOptionsFile = "up-options.json";
 inline constexpr std::string_view kNodeNamesFile = "node-names.json";
+inline constexpr std::string_view kMemberListFile = "members.json";
 inline constexpr std::string_view kUnfinishedRestoreFile = "restoring";
 inline constexpr std::string_view kAncestryFile = "restored-from";
 
@@ -74,12 +75,14 @@ class SpaceDirectory {
   // Deletes the files of the space and no others, so that Create succeeds again.
   Status Remove() const;
 
-  // A shutdown record has the final log positions of a node that stopped cleanly. It is valid for
-  // one start, so TakeShutdownRecord deletes it durably. That returns no bytes if there is none.
-  Status WriteShutdownRecord(std::string_view node_name, ByteView record) const;
-  Result<Bytes> TakeShutdownRecord(std::string_view node_name) const;
-  // True if the last process of the node flushed its replicas before it exited.
-  bool HasShutdownRecord(std::string_view node_name) const;
+  // Does nothing if another process has written the node's contact since, and may still run.
+  Status WriteShutdownRecord(std::string_view node_name, ShutdownRecord record) const;
+  // A record is valid for one start, so this deletes it durably. Returns an empty one if there is
+  // none, and omits the log positions of one that may have been restored from a backup.
+  Result<ShutdownRecord> TakeShutdownRecord(std::string_view node_name) const;
+  // True if the last process of the node has exited, and the replicas of `min_incarnation` or a
+  // later one are flushed.
+  bool HasShutdownRecord(std::string_view node_name, Incarnation min_incarnation = {}) const;
 
   // Records that `rostrum down` has saved the data. WriteContact deletes the mark.
   Status MarkStopped() const;

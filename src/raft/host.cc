@@ -22,7 +22,7 @@ struct FinalState {
   LogPosition last;
 };
 
-using ShutdownRecord = std::map<RaftGroupId, FinalState>;
+using FinalStates = std::map<RaftGroupId, FinalState>;
 
 // Connects a state machine to a Member for as long as it exists.
 class OpenMember : public Group {
@@ -56,7 +56,7 @@ class RpcHost : public Host {
         options_(std::move(options)),
         handlers_(rpc.dispatcher()) {
     // Without a valid record, every member restarts under a new id, which is always safe.
-    const Result<ShutdownRecord> record = Decode<ShutdownRecord>(options_.shutdown_record);
+    const Result<FinalStates> record = Decode<FinalStates>(options_.shutdown_record);
     for (auto& [group, stored] : storage.TakeStoredGroups()) {
       stored.TrimToSnapshot();
       const bool is_intact =
@@ -107,7 +107,7 @@ class RpcHost : public Host {
     is_stopped_ = true;
     for (auto& [group, member] : members_) member.Stop();
     const TimePoint deadline = rpc_.loop().MakeDeadline(kFinalSyncTimeout);
-    ShutdownRecord record;
+    FinalStates record;
     for (auto& entry : members_) {
       const Core& core = entry.second.core();
       const bool is_synced = co_await entry.second.WaitUntilSynced(deadline);

@@ -4,7 +4,10 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <cstdio>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -108,6 +111,38 @@ Status ExtractPart(const ArchivePart& part, const std::filesystem::path& directo
   return SyncDirectory(path.parent_path());
 }
 
+struct LogSummary {
+  LogPosition position;  // That of an erased log is its vote floor.
+  bool is_stale = true;
+};
+
+Result<LogSummary> SummarizeLog(const std::filesystem::path& group_path) {
+  std::error_code error;
+  if (!std::filesystem::exists(group_path, error) && !error) return LogSummary();
+  StoredGroup stored;
+  ROSTRUM_RETURN_IF_ERROR(LogFile(group_path).Load(stored));
+  const LogPosition position = std::max(stored.GetLastPosition(), stored.hard_state.vote_floor);
+  return LogSummary{position, stored.hard_state.is_stale || position == LogPosition{}};
+}
+
+Result<bool> IsLogSuperseded(const std::filesystem::path& group_path,
+                             const std::filesystem::path& source_path, bool is_source_current) {
+  const Result<LogSummary> source = SummarizeLog(source_path);
+  ROSTRUM_RETURN_IF_ERROR(source);
+  if (is_source_current && !source->is_stale) return true;
+  const Result<LogSummary> local = SummarizeLog(group_path);
+  ROSTRUM_RETURN_IF_ERROR(local);
+  return local->position <= source->position;
+}
+
+Status MarkLogStale(const std::filesystem::path& group_path) {
+  LogFile log(group_path);
+  StoredGroup stored;
+  ROSTRUM_RETURN_IF_ERROR(log.Load(stored));
+  stored.hard_state.is_stale = true;
+  return log.Write({stored.hard_state, stored.GetLastPosition(), {}, stored.commit_index});
+}
+
 }  // namespace
 
 Status WriteLogArchive(const std::filesystem::path& directory, const std::filesystem::path& path) {
@@ -150,17 +185,32 @@ Status ExtractLogArchive(const std::filesystem::path& path,
   }
 }
 
+Status MergeLogs(const std::filesystem::path& source, bool is_source_current,
+                 const std::filesystem::path& directory) {
+  ROSTRUM_RETURN_IF_ERROR(CreateDurableDirectory(directory));
+  std::set<uint64_t> groups;
+  for (const std::filesystem::path& parent : {source, directory}) {
+    const Result<std::vector<uint64_t>> numbers = ListNumberedFiles(parent, kGroupPrefix);
+    ROSTRUM_RETURN_IF_ERROR(numbers);
+    groups.insert(numbers->begin(), numbers->end());
+  }
+  for (const uint64_t group : groups) {
+    const std::filesystem::path path = GetGroupPath(directory, group);
+    const std::filesystem::path source_path = GetGroupPath(source, group);
+    const Result<bool> is_superseded = IsLogSuperseded(path, source_path, is_source_current);
+    ROSTRUM_RETURN_IF_ERROR(is_superseded);
+    ROSTRUM_RETURN_IF_ERROR(*is_superseded ? RemoveRecursively(path) : MarkLogStale(path));
+    if (*is_superseded && std::rename(source_path.c_str(), path.c_str()) != 0 && errno != ENOENT)
+      return MakeSystemError("rename " + source_path.string());
+  }
+  return SyncDirectory(directory);
+}
+
 Status MarkLogsStale(const std::filesystem::path& directory) {
   const Result<std::vector<uint64_t>> groups = ListNumberedFiles(directory, kGroupPrefix);
   ROSTRUM_RETURN_IF_ERROR(groups);
-  for (const uint64_t group : *groups) {
-    LogFile log(GetGroupPath(directory, group));
-    StoredGroup stored;
-    ROSTRUM_RETURN_IF_ERROR(log.Load(stored));
-    stored.hard_state.is_stale = true;
-    ROSTRUM_RETURN_IF_ERROR(
-        log.Write({stored.hard_state, stored.GetLastPosition(), {}, stored.commit_index}));
-  }
+  for (const uint64_t group : *groups)
+    ROSTRUM_RETURN_IF_ERROR(MarkLogStale(GetGroupPath(directory, group)));
   return {};
 }
 

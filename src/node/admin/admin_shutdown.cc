@@ -205,8 +205,12 @@ ShutdownReport MakeReport(const ClusterMap& map, const Redundancy& redundancy,
     const bool may_hold_replica = !redundancy.holders || redundancy.holders->contains(node);
     const bool is_needed = (entry.state != NodeState::kDead && may_hold_replica) ||
                            (redundancy.needs_dead_nodes && !entry.was_drained);
-    if (is_needed && !stopped.contains(entry.contact.name))
-      report.unconfirmed_nodes.push_back({entry.contact.name, entry.domain});
+    const UnconfirmedNode member{entry.contact.name, entry.domain, entry.incarnation};
+    if (stopped.contains(member.name)) {
+      report.stopped_nodes.push_back(member);
+    } else if (is_needed) {
+      report.unconfirmed_nodes.push_back(member);
+    }
   }
   return report;
 }

@@ -1,12 +1,4 @@
-"""After an interrupted flush, `up` gives a host to a node that was replaced, and omits a live one.
-
-Trigger: with --spill-dir, the node on h4 is stopped, and a node on h5 replaces it. Later the job
-ends with SIGKILL. The next job has four other hosts.
-
-Cause: ListMovableNames (src/launch/remote_space.cc) ranks the nodes by the modification time of
-their process records. A killed node's record has the time of its start, so the node that stopped
-first counts as one that ran last.
-"""
+"""After SIGKILL, `up` gives the hosts to the live members, and not to a replaced node."""
 
 import time
 
@@ -39,6 +31,5 @@ def check_resumed_nodes(site, ends_with_sigkill):
     assert sorted(name.split(".")[0] for name in directories) == LAST_NODES, result.stderr
 
 
-@pytest.mark.xfail(strict=False)
 def test_nodes_that_ran_last_get_the_hosts(site):
     check_resumed_nodes(site, ends_with_sigkill=True)

@@ -1,13 +1,4 @@
-"""`down` exits with 0 although the only holder of a version has not flushed it.
-
-Trigger: a node is paused, and replaced by a process of its name on another host. The paused process
-then gets SIGTERM and SIGCONT, as from a scheduler. At any later time, `down` runs while the
-replacement is silent and holds the only replica of a version (here, `tolerated_failures=0`).
-
-Cause: NodeProcess::RunUntilStopped (src/node/node_process.cc) omits the shutdown record only if the
-process stops because it was replaced, and SIGTERM comes first. FlushEvidence::HasFlushed
-(src/launch/flush_evidence.cc) accepts any record with the node's name, whichever process wrote it.
-"""
+"""The shutdown record of a replaced process is no evidence of its successor's flush."""
 
 import sys
 
@@ -51,7 +42,6 @@ def check_down_fails(site, signal_name):
     assert result.returncode != 0, f"n3 has not flushed: {result.stdout} {result.stderr}"
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize("site", [5], indirect=True)
 def test_down_fails_without_the_flush_of_the_replacement(site):
     check_down_fails(site, "TERM")

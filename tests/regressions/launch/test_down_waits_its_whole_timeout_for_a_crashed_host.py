@@ -1,22 +1,11 @@
-"""If a host crashes while its node saves the logs, `down` waits for ten minutes, and then fails.
-
-Trigger: with --spill-dir on a slow filesystem, one of three hosts crashes between its node's
-confirmation and the end of its save. The test shortens the default --timeout of 10 min to 50 s.
-
-Cause: SpaceStopper::WaitForSavedLogs (src/launch/stop_space.cc) takes a process record with a pid
-for a node that is still saving, and never probes it. It also tolerates no missing node.
-"""
-
-import time
-
-import pytest
+"""`down` does not wait for a host that has crashed while its node saved the logs."""
 
 from disk_faults import build_slow_disk_library
 from diskless_site import NODE_OPTIONS, get_host, put_objects
 from harness import wait_until
 
 
-def check_down(site, does_host_crash):
+def test_down_does_not_wait_for_a_crashed_host(site):
     library = build_slow_disk_library(site.directory)
     site.login.run("rostrum", "create", "--spill-dir", "spill")
     for host in site.hosts[:3]:
@@ -25,18 +14,10 @@ def check_down(site, does_host_crash):
     site.login.run("rostrum", "init", "--expect-nodes=3")
     put_objects(site, 2)
 
-    start_time = time.monotonic()
-    site.login.start_daemon("sh", "-c", "rostrum down --timeout 50 2> errors.txt; touch ended")
-    wait_until(lambda: list(site.directory.glob("spill/h3.*/saving-*")))
-    if does_host_crash:
-        site.crash_host(get_host(site, "h3"))
+    site.login.start_daemon("sh", "-c", "rostrum down 2> errors.txt; echo $? > code; touch ended")
+    wait_until(lambda: list(site.directory.glob("spill/h3.*/saving-*[02468]")))  # The last save.
+    site.crash_host(get_host(site, "h3"))
     wait_until((site.directory / "ended").exists, timeout=70)
-    duration = time.monotonic() - start_time
-    assert duration < 40, (
-        f"`down` took {duration:.0f} s: {(site.directory / 'errors.txt').read_text()}"
-    )
-
-
-@pytest.mark.xfail(strict=False)
-def test_down_does_not_wait_for_a_crashed_host(site):
-    check_down(site, does_host_crash=True)
+    errors = (site.directory / "errors.txt").read_text()
+    assert (site.directory / "code").read_text() == "0\n", errors
+    assert "h3" in errors

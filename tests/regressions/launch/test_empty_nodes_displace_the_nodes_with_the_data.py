@@ -1,14 +1,4 @@
-"""After one failed `up`, every later `up` starts empty nodes, and omits those with the data.
-
-Trigger: with --spill-dir, one host is cut off during `down`, which succeeds and names its node. The
-host answers again when `up` runs on three other hosts. That `up` fails, and the operator follows
-its advice: `down`, which also stops the old node, and `up` again.
-
-Cause: StartRemoteSpace (src/launch/remote_space.cc) takes one answering node for a running space,
-and so starts new nodes, which never join. ListMovableNames then ranks all nodes by the time of
-their process record, so those new nodes keep the hosts in every later `up`. The warning suggests
-`node-remove` for the omitted nodes, which cannot work without a controller.
-"""
+"""A node that has missed `down` does not make `up` replace the others with empty nodes."""
 
 import time
 
@@ -49,6 +39,5 @@ def check_resume(site, has_failed_up):
     assert list_read_errors(site, 20) == []
 
 
-@pytest.mark.xfail(strict=False)
 def test_up_resumes_after_a_failed_up(site):
     check_resume(site, has_failed_up=True)

@@ -1,16 +1,6 @@
-"""One host that is restored from a backup loses a durable version, and its number is used again.
-
-Trigger: each host has its own copy of the space directory (docs/operating.md#starting). One host is
-backed up while its node is stopped, and later restored. Another node was stopped during a put.
-
-Cause: the backup contains `shutdown-records/NODE`, which matches the restored logs. RpcHost's
-constructor (src/raft/host.cc) therefore gives the rolled-back member its former MemberId, and its
-vote counts in an ordinary election as if it had every entry that it had acknowledged.
-"""
+"""A host that is restored with its own space directory does not vote as its former member."""
 
 import contextlib
-
-import pytest
 
 import rostrum
 from unshared_hosts import back_up_host, restore_host, start_unshared_cluster, wait_until_healthy
@@ -52,6 +42,5 @@ def run_scenario(create_cluster, includes_space_directory):
     assert all(value == expected[call] for call, value in answers), answers
 
 
-@pytest.mark.xfail(strict=False)
 def test_durable_version_survives_one_restored_host(create_cluster):
     run_scenario(create_cluster, includes_space_directory=True)

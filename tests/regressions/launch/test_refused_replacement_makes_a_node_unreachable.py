@@ -1,17 +1,6 @@
-"""A refused replacement leaves the running node of its name unreachable for new clients.
-
-Trigger: a node pauses, and a replacement starts on another host. The node resumes before the
-replacement has joined, which is refused. `status` is clean, but `connect(node=...)` and `--node`
-fail until the node restarts, and new clients on its host do not find it.
-
-Cause: NodeProcess::Start (src/node/node_process.cc) writes the contact file, and RunRecordedNode
-(src/cli/node_command.cc) the process record, before the join is accepted. Nothing restores them
-after the refusal: RestoreContactAfterRejoins acts only after `node-remove`.
-"""
+"""A node stays reachable by its name after a replacement has been refused."""
 
 import json
-
-import pytest
 
 from harness import wait_until
 
@@ -44,6 +33,13 @@ def check_node_is_reachable(site, starts_replacement):
     assert result.returncode == 0, f"nodes per host: {site.count_nodes()}; {result.stderr}"
 
 
-@pytest.mark.xfail(strict=False)
 def test_node_is_reachable_after_a_refused_replacement(site):
     check_node_is_reachable(site, starts_replacement=True)
+
+
+def test_node_restores_a_contact_that_a_killed_replacement_has_left(start_cluster):
+    cluster = start_cluster(3, failure_timeout="1s")
+    path = cluster.space / "contacts" / "n2"
+    contact = json.loads(path.read_text())
+    path.write_text(json.dumps(contact | {"socket_name": "replacement"}))
+    wait_until(lambda: json.loads(path.read_text()) == contact)

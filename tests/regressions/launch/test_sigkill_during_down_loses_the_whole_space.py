@@ -1,19 +1,12 @@
-"""If SIGKILL interrupts the flush of `rostrum down`, even the flushed versions are lost.
-
-Trigger: with --spill-dir on a slow filesystem, the nodes get SIGKILL 4 s into `rostrum down`.
-
-Cause: only NodeProcess::SyncReplicas (src/node/node_process.cc) starts SaveLogsDuringFlush, and it
-runs after a stop request. `down` flushes before that, in ShutdownParticipant::HandleFlush.
-"""
+"""If SIGKILL interrupts the flush of `rostrum down`, `recover` finds the logs of its start."""
 
 import os
 import shutil
-import time
 
 import pytest
 
 from disk_faults import build_slow_disk_library
-from harness import EXECUTABLE, spawn_process
+from harness import EXECUTABLE, spawn_process, wait_until
 from restarts import kill_nodes, start_nodes
 from versions import read_or_get_error
 from virtual_hosts import can_create_hosts
@@ -24,43 +17,33 @@ pytestmark = [
 ]
 
 
-def check_interrupted_flush(create_cluster, directory, uses_down):
-    cluster = create_cluster(3, ram="128MB", spill_dir=directory / "shared")
-    library = build_slow_disk_library(directory)
+def test_recover_continues_after_sigkill_during_down(create_cluster, disk_directory):
+    shared = disk_directory / "shared"
+    cluster = create_cluster(3, ram="128MB", spill_dir=shared)
+    library = build_slow_disk_library(disk_directory)
     for node in cluster.nodes:
         node.command_prefix = ["env", f"LD_PRELOAD={library}", "SPILL_WRITE_RATE=4"]
     client = cluster.start().connect()
     payloads = [os.urandom(2_000_000) for _ in range(36)]
     versions = [(client.put("data/0", data), data) for data in payloads]
-    time.sleep(1)
 
-    if uses_down:
-        down_process = spawn_process([EXECUTABLE, "down", f"--space={cluster.space}"])
-    else:
-        for node in cluster.nodes:
-            node.process.terminate()
-    time.sleep(4)
-    assert all(node.is_running() for node in cluster.nodes), "the flush must still be running"
-    kill_nodes(cluster)
-    if uses_down:
+    with spawn_process([EXECUTABLE, "down", f"--space={cluster.space}"]) as down_process:
+        wait_until(lambda: len(list(shared.glob("*/logs-*"))) >= 3, timeout=60)
+        # Each node writes at most 8 files at once.
+        wait_until(lambda: len(list(shared.glob("*/spill/*.object"))) >= 30, timeout=60)
+        assert all(node.is_running() for node in cluster.nodes), "the flush must still be running"
+        kill_nodes(cluster)
         down_process.kill()
-        down_process.wait()
-    assert len(list(directory.glob("shared/*/spill/*.object"))) >= 10
     for node in cluster.nodes:
         shutil.rmtree(node.data_directory)
         node.command_prefix = []
 
     start_nodes(cluster.nodes)
-    result = cluster.run_cli("recover", "--accept-loss", "--timeout=30", check=False)
-    assert result.returncode == 0, f"`recover` finds no log of the flush's start: {result.stderr}"
-    time.sleep(3)
+    cluster.run_cli("recover", "--accept-loss", "--timeout=60")
     client = cluster.connect()
-    assert any(
-        read_or_get_error(client, info.name, version=info.version, timeout=2) == payload
-        for info, payload in versions
+    wait_until(
+        lambda: any(
+            read_or_get_error(client, info.name, version=info.version, timeout=2) == payload
+            for info, payload in versions
+        )
     )
-
-
-@pytest.mark.xfail(strict=False)
-def test_recover_continues_after_sigkill_during_down(create_cluster, disk_directory):
-    check_interrupted_flush(create_cluster, disk_directory, uses_down=True)

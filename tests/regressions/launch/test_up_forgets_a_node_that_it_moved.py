@@ -1,12 +1,4 @@
-"""After a resume on other hosts, `up` exits with 0 without restarting a dead node.
-
-Trigger: with --spill-dir, the node of host h4 is drained or dies. After `down`, the next allocation
-has h4 again, which gets the node of an absent host.
-
-Cause: ChooseNodeNames (src/launch/remote_space.cc) stores the assignment with std::map::insert,
-which keeps the host's earlier entry h4 -> "h4". The next `up` therefore takes h4 for the drained
-node and skips it, or starts the long-dead node beside the moved one, with a second --ram.
-"""
+"""`up` remembers a node that it has moved to the host of a drained or dead one."""
 
 import pytest
 
@@ -45,11 +37,9 @@ def check_that_up_changes_nothing(site, hosts):
     assert site.count_nodes() == node_counts, "`up` has started a second node on one host"
 
 
-@pytest.mark.xfail(strict=False)
 def test_up_restarts_a_moved_node(site):
     check_that_up_restarts_a_node(site, ["h4", "h5", "h6"])
 
 
-@pytest.mark.xfail(strict=False)
 def test_repeated_up_starts_no_second_node_on_a_host(site):
     check_that_up_changes_nothing(site, ["h4", "h5", "h6"])

@@ -26,6 +26,19 @@ TEST(NodeNamesTest, HostOfADeadOrDrainedNodeTakesOneThatHasData) {
   EXPECT_EQ(AssignNodeNames({{"a"}, {"b"}}, {"b", "c"}, {{"a", "a"}}, {"b", "c"}), expected);
 }
 
+TEST(NodeNamesTest, UpdateMovesNamesAndReplacesThoseOfHosts) {
+  NodeNamesByHost assignment = {{"a", "a"}, {"b", "b"}, {"c", "c"}};
+  UpdateNodeNames(assignment, {{"c", "a"}});
+  EXPECT_EQ(assignment, (NodeNamesByHost{{"b", "b"}, {"c", "a"}}));
+}
+
+TEST(NodeNamesTest, LiveMembersComeFirstAndKeepTheirHosts) {
+  const MemberList members{.live_names = {"b", "c", "d"}, .dead_names = {"e", "a"}};
+  using Names = std::vector<std::string>;
+  EXPECT_EQ(SelectMembers(members, {{"a"}, {"x"}}, {{"x", "d"}}), (Names{"b", "d"}));
+  EXPECT_EQ(SelectMembers(members, {{"a"}, {"x"}, {"y"}, {"z"}}, {}), (Names{"b", "c", "d", "e"}));
+}
+
 TEST(NodeNamesTest, NoTwoHostsGetOneName) {
   EXPECT_EQ(AssignNodeNames({{"a"}, {"x"}}, {"a", "b"}, {{"x", "a"}, {"y", "b"}}, {"a", "b"}),
             (NodeNamesByHost{{"a", "b"}, {"x", "a"}}));

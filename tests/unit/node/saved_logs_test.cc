@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
+#include <map>
 #include <optional>
 #include <random>
 
@@ -127,6 +128,60 @@ TEST_F(SavedLogsTest, StartOnAnotherHostConsumesTheLocalLogs) {
   RestoreOnHost("b");
   RestoreOnHost("a");
   EXPECT_EQ(ReadLogState(), LogState(2, true));
+}
+
+TEST_F(SavedLogsTest, ArchiveOfAStartWithoutTheLogsDoesNotEraseThem) {
+  for (const uint64_t entry_count : {2, 4}) {  // The second round has an earlier archive.
+    RestoreOnHost("a");
+    GrowLog(entry_count);
+    ASSERT_TRUE(RestoreOnHost("b").Save().ok());
+    const SavedLogs logs = RestoreOnHost("a");
+    EXPECT_EQ(ReadLogState(), LogState(entry_count, true));
+    ASSERT_TRUE(logs.Save().ok());
+  }
+}
+
+TEST_F(SavedLogsTest, CurrentArchiveOfAVoterReplacesALongerLog) {
+  RestoreOnHost("a");
+  GrowLog(5);
+  RunAndSave("b", 2);
+  RestoreOnHost("a");
+  EXPECT_EQ(ReadLogState(), LogState(2, false));
+}
+
+TEST_F(SavedLogsTest, RevokedStartConsumesNothing) {
+  EXPECT_FALSE(RestoreOnHost("a").HasMissedLogs());
+  GrowLog(2);
+  for (const char* host : {"b", "b", "c"}) {
+    const SavedLogs logs = RestoreOnHost(host);
+    ASSERT_TRUE(logs.HasMissedLogs());
+    ASSERT_TRUE(logs.SaveAsConsumed().ok());
+    ASSERT_TRUE(logs.RevokeStart().ok());
+  }
+  EXPECT_FALSE(RestoreOnHost("a").HasMissedLogs());
+  EXPECT_EQ(ReadLogState(), LogState(2, false));
+}
+
+TEST_F(SavedLogsTest, NoSequenceOfFailedStartsShortensALog) {
+  std::mt19937 random(2);
+  std::map<std::string, uint64_t> entry_counts;  // By host.
+  uint64_t entry_count = 0;
+  for (int step = 0; step < 80; ++step) {
+    const std::string host(1, static_cast<char>('a' + random() % 3));
+    const SavedLogs logs = RestoreOnHost(host);
+    const auto [restored_count, is_stale] = ReadLogState();
+    ASSERT_GE(restored_count, entry_counts[host]) << "step " << step;
+    ASSERT_TRUE(is_stale || restored_count == 0 || restored_count == entry_count) << step;
+    const bool has_joined = random() % 2 == 0;
+    if (has_joined) GrowLog(++entry_count);
+    entry_counts[host] = ReadLogState().first;
+    const uint32_t ending = random() % 4;  // 3 is a crash.
+    if (ending == 0 || ending == 1) {
+      ASSERT_TRUE((ending == 0 ? logs.Save() : logs.SaveAsConsumed()).ok());
+    } else if (ending == 2 && !has_joined && logs.HasMissedLogs()) {
+      ASSERT_TRUE(logs.RevokeStart().ok());
+    }
+  }
 }
 
 TEST_F(SavedLogsTest, SaveDuringTheFlushIsConsumed) {

@@ -92,10 +92,46 @@ TEST_F(SpaceDirectoryTest, ListsANodeUnderItsLatestHost) {
   EXPECT_THAT(*space_.ListNodeNames("second"), ElementsAre("n0"));
 }
 
+ShutdownRecord MakeShutdownRecord(const std::string& socket_name) {
+  return {Bytes(3, std::byte{7}), socket_name, Incarnation{2}};
+}
+
 TEST_F(SpaceDirectoryTest, ShutdownRecordIsReadOnce) {
-  ASSERT_TRUE(space_.WriteShutdownRecord("n0", AsBytes("positions")).ok());
-  EXPECT_EQ(AsText(*space_.TakeShutdownRecord("n0")), "positions");
-  EXPECT_THAT(*space_.TakeShutdownRecord("n0"), IsEmpty());
+  ASSERT_TRUE(space_.WriteShutdownRecord("n0", MakeShutdownRecord("first")).ok());
+  EXPECT_EQ(space_.TakeShutdownRecord("n0")->log_positions, Bytes(3, std::byte{7}));
+  EXPECT_EQ(*space_.TakeShutdownRecord("n0"), ShutdownRecord());
+}
+
+TEST_F(SpaceDirectoryTest, ShutdownRecordVouchesOnlyForItsProcess) {
+  ASSERT_TRUE(space_.WriteShutdownRecord("n0", MakeShutdownRecord("first")).ok());
+  EXPECT_TRUE(space_.HasShutdownRecord("n0", Incarnation{2}));
+  EXPECT_FALSE(space_.HasShutdownRecord("n0", Incarnation{3}));
+  ASSERT_TRUE(space_.WriteContact({.name = "n0", .host = "host", .socket_name = "second"}).ok());
+  EXPECT_FALSE(space_.HasShutdownRecord("n0"));
+  ASSERT_TRUE(space_.WriteShutdownRecord("n0", MakeShutdownRecord("second")).ok());
+  ASSERT_TRUE(space_.WriteShutdownRecord("n0", MakeShutdownRecord("first")).ok());
+  EXPECT_TRUE(space_.HasShutdownRecord("n0"));
+}
+
+TEST_F(SpaceDirectoryTest, CopyOfAShutdownRecordHasNoLogPositions) {
+  ASSERT_TRUE(space_.WriteShutdownRecord("n0", MakeShutdownRecord("first")).ok());
+  const TemporaryDirectory copy;
+  std::filesystem::copy(space_.path(), copy.path(), std::filesystem::copy_options::recursive);
+  const Result<SpaceDirectory> restored = SpaceDirectory::Open(copy.path());
+  EXPECT_TRUE(restored->HasShutdownRecord("n0"));
+  EXPECT_THAT(restored->TakeShutdownRecord("n0")->log_positions, IsEmpty());
+}
+
+TEST_F(SpaceDirectoryTest, PositionsOfAnEarlierReleaseCountOnlyInASharedDirectory) {
+  const std::filesystem::path path = space_.path() / "shutdown-records" / "n0";
+  ASSERT_TRUE(CreatePrivateDirectory(path.parent_path()).ok());
+  for (const std::string name : {"n0", "n1"}) {
+    ASSERT_TRUE(space_.WriteContact({.name = name, .host = "host", .socket_name = name}).ok());
+    ASSERT_TRUE(WriteFileAtomically(path, AsBytes("positions")).ok());
+    EXPECT_TRUE(space_.HasShutdownRecord("n0", Incarnation{3}));
+    EXPECT_EQ(AsText(space_.TakeShutdownRecord("n0")->log_positions),
+              name == "n0" ? "" : "positions");
+  }
 }
 
 TEST_F(SpaceDirectoryTest, OnlyTimeoutsAndBudgetsCanChangeAfterInitialization) {
