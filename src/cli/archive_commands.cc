@@ -38,7 +38,7 @@ Result<ArchiveProgress> CheckRestoreAndExport(Client& client, const std::string&
     const Result<SpaceDirectory> space = SpaceDirectory::Open(
         client::NameStateAccess::GetImpl(client).GetSession()->connections->space_path());
     ROSTRUM_RETURN_IF_ERROR(space);
-    ROSTRUM_RETURN_IF_ERROR(CheckRestoreIsFinished(*space));
+    ROSTRUM_RETURN_IF_ERROR(CheckRestoreIsFinished(space->path()));
   }
   return ExportStream(client, stream, options);
 }

@@ -59,7 +59,7 @@ Result<std::optional<SpaceAncestry>> ReadAncestry(const SpaceDirectory& space) {
 
 Status WriteAndReport(Client& client, const SpaceDirectory& space,
                       const CheckpointArguments& arguments) {
-  ROSTRUM_RETURN_IF_ERROR(CheckRestoreIsFinished(space));
+  ROSTRUM_RETURN_IF_ERROR(CheckRestoreIsFinished(space.path()));
   const auto ancestry = ReadAncestry(space);
   ROSTRUM_RETURN_IF_ERROR(ancestry);
   const Result<CheckpointSummary> summary = WriteCheckpoint(
@@ -142,16 +142,6 @@ Status WriteAncestry(const SpaceDirectory& space, const SpaceAncestry& ancestry)
 
 Status MarkRestoreStarted(const SpaceDirectory& space) {
   return WriteFileAtomically(space.path() / kUnfinishedRestoreFile, {});
-}
-
-Status CheckRestoreIsFinished(const SpaceDirectory& space) {
-  const Status status = ReadFile(space.path() / kUnfinishedRestoreFile, 0).status();
-  if (status.code() == ErrorCode::kNotFound) return {};
-  ROSTRUM_RETURN_IF_ERROR(status);
-  return MakeError(ErrorCode::kUnavailable,
-                   "the restore of space {:?} has not finished; if it failed, run `rostrum down "
-                   "--discard`, and then `rostrum up --restore` again",
-                   space.path().string());
 }
 
 Status RestoreSpace(const SpaceDirectory& space, const std::filesystem::path& checkpoint_path,

@@ -15,7 +15,6 @@ Status WriteAncestry(const SpaceDirectory& space, const SpaceAncestry& ancestry)
 // From this call until RestoreSpace succeeds, CheckRestoreIsFinished fails. A partly restored space
 // can therefore neither be resumed nor replace its checkpoint.
 Status MarkRestoreStarted(const SpaceDirectory& space);
-Status CheckRestoreIsFinished(const SpaceDirectory& space);
 Status RestoreSpace(const SpaceDirectory& space, const std::filesystem::path& checkpoint_path,
                     const CheckpointManifest& manifest, Duration request_timeout);
 

@@ -140,6 +140,8 @@ Result<SpaceStatus> StartNodes(const UpArguments& arguments, const SpaceDirector
     options.launcher = *launcher;
   } else if (!arguments.use_slurm) {
     options.launcher = RemoteLauncher::CreateRemoteShell(arguments.ssh_command);
+  } else {
+    ROSTRUM_RETURN_IF_ERROR(CheckStepsCanOverlap());
   }
   return StartRemoteSpace(space, options, call);
 }
@@ -176,7 +178,7 @@ Result<SpaceStatus> SaveOptionsAndStartNodes(const UpArguments& arguments,
 
 Result<SpaceStatus> ResumeSpace(const UpArguments& arguments, const SpaceDirectory& space) {
   ROSTRUM_RETURN_IF_ERROR(space.CheckIsPrivate());
-  ROSTRUM_RETURN_IF_ERROR(CheckRestoreIsFinished(space));
+  ROSTRUM_RETURN_IF_ERROR(CheckRestoreIsFinished(space.path()));
   if (arguments.checkpoint_directory) {
     return MakeError(ErrorCode::kAlreadyExists,
                      "space {:?} exists, but --restore needs a new one; omit the option to resume "
@@ -295,6 +297,27 @@ Result<FileDescriptor> LockSpace(const fs::path& path, Duration timeout) {
                    path.string());
 }
 
+// The first start fixes the failure domain, and a resume on other hosts may have fewer of them.
+Status CheckDomainCount(const SpaceStatus& status) {
+  std::set<DomainId> domains;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.entry.state != NodeState::kDead) domains.insert(node.entry.domain);
+  }
+  const uint32_t required_count = 2 * status.tolerated_failures + 1;
+  if (domains.size() >= required_count) return {};
+  const std::string shortage =
+      fmt::format("the space needs {} failure domains of the kind \"{}\", but its nodes are in {}",
+                  required_count, GetFailureDomainName(status.failure_domain), domains.size());
+  if (domains.size() > status.tolerated_failures) {
+    PrintError("warning: " + shortage);
+    return {};
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "{}, so no put can succeed. They keep running: add hosts, or run `rostrum down` "
+                   "and resume on other hosts or with other labels in a --hostfile",
+                   shortage);
+}
+
 Status RunUp(const UpArguments& arguments) {
   const Result<fs::path> path = ResolveSpacePath(arguments.space);
   ROSTRUM_RETURN_IF_ERROR(path);
@@ -307,6 +330,7 @@ Status RunUp(const UpArguments& arguments) {
   const Result<SpaceStatus> status =
       space.ok() ? ResumeSpace(arguments, *space) : start_space(arguments, *path);
   ROSTRUM_RETURN_IF_ERROR(status);
+  ROSTRUM_RETURN_IF_ERROR(CheckDomainCount(*status));
   PrintReadiness(*status);
   return {};
 }

@@ -306,6 +306,7 @@ Result<std::optional<int64_t>> Client::FindCompleteStep(std::string_view pattern
     return Status(ErrorCode::kInvalidArgument, "name_count is 0; it must be at least 1");
   }
   client::CallContext context(call);
+  ROSTRUM_RETURN_IF_ERROR(impl_->CheckHasAllSteps());
   ROSTRUM_RETURN_IF_ERROR(client::CheckPattern(*impl_, pattern, context));
   return impl_->Call(session::FindCompleteStepRequest{std::string(pattern), name_count}, context);
 }

@@ -1,6 +1,8 @@
 #include "client/client_impl.h"
 
+#include "base/host.h"
 #include "client/recipe_worker.h"
+#include "protocol/run_clients.h"
 
 namespace rostrum {
 
@@ -25,9 +27,17 @@ Client::Impl::~Impl() {
 
 Status Client::Impl::JoinSpace(client::CallContext& call) {
   client::ConnectionManager& connections = *GetSession()->connections;
-  ROSTRUM_RETURN_IF_ERROR(connections.GetConnection(call));
+  const auto connection = connections.GetConnection(call);
+  ROSTRUM_RETURN_IF_ERROR(connection);
   options_.space_id = client::ComputeSpaceId(connections.GetSpaceAccess().token);
+  may_be_restoring_ = !CheckRestoreIsFinished(options_.space).ok();
+  const NodeContact& node = (*connection)->node();
+  if (node.host == GetHostName()) RecordRunClient(options_.space, node.name);
   return {};
+}
+
+Status Client::Impl::CheckHasAllSteps() const {
+  return may_be_restoring_ ? CheckRestoreIsFinished(options_.space) : Status();
 }
 
 Client::Impl::ProcessState& Client::Impl::GetState() {

@@ -23,6 +23,8 @@ class Client::Impl {
   // Makes the first connection, before any other thread has the client.
   Status JoinSpace(client::CallContext& call);
   uint64_t space_id() const { return options_.space_id.value(); }
+  // Fails while the space has only a part of a checkpoint, so that no stage resumes below it.
+  Status CheckHasAllSteps() const;
 
   const std::shared_ptr<client::Session>& GetSession() { return GetState().session; }
   client::AsyncPutQueue& GetAsyncPuts() { return *GetState().async_puts; }
@@ -73,6 +75,7 @@ class Client::Impl {
   void Disconnect(client::CallContext& call);
 
   client::ConnectorOptions options_;
+  bool may_be_restoring_ = true;  // Otherwise no call waits for the space directory.
   std::atomic<Epoch> known_epoch_{};
   std::mutex mutex_;
   std::unique_ptr<ProcessState> state_;

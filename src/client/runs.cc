@@ -13,6 +13,19 @@
 namespace rostrum {
 namespace {
 
+// A new run would supersede `rostrum run`, which would then end this process. A user may set
+// ROSTRUM_RUN too, but only that command sets ROSTRUM_NAME_COUNT.
+Status CheckIsUnsupervised(std::string_view stream) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): Rostrum never modifies the environment.
+  if (std::getenv("ROSTRUM_NAME_COUNT") == nullptr) return {};
+  const Result<RunId> run = client::ResolveRun(stream, std::nullopt);
+  if (!run.ok() || *run == 0) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "`rostrum run` has begun run {} of stream {:?} for this process; resume from "
+                   "$ROSTRUM_START_STEP instead of calling begin_run",
+                   *run, stream);
+}
+
 // The client reads the previous run itself, so a request that a frozen node sends late names a run
 // that is no longer the current one.
 Result<Run> ReplaceRun(Client::Impl& impl, std::string_view stream, uint64_t name_count,
@@ -22,6 +35,8 @@ Result<Run> ReplaceRun(Client::Impl& impl, std::string_view stream, uint64_t nam
   if (name_count == 0) {
     return Status(ErrorCode::kInvalidArgument, "name_count is 0; it must be at least 1");
   }
+  ROSTRUM_RETURN_IF_ERROR(CheckIsUnsupervised(stream));
+  ROSTRUM_RETURN_IF_ERROR(impl.CheckHasAllSteps());
   BeginRunRequest request{.stream = std::string(stream),
                           .name_count = name_count,
                           .token = client::GenerateRandomId(),

@@ -2,7 +2,12 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/join.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/split.hpp>
+#include <boost/algorithm/string/trim.hpp>
 #include <iterator>
 #include <map>
 #include <sstream>
@@ -32,10 +37,27 @@ Status ValidateColumn(std::string_view column, const std::string& text) {
   return ValidateLabel(column, text);
 }
 
+// Removes the spaces around each '=', which Open MPI allows.
+std::string JoinAssignments(const std::string& text) {
+  std::vector<std::string> parts;
+  boost::split(parts, text, boost::is_any_of("="));
+  for (std::string& part : parts) boost::trim(part);
+  return boost::join(parts, "=");
+}
+
+// Open MPI has spellings such as slots, max-slots, slots_max, cpu, count and max_count.
+bool IsSlotCount(const std::string& column) {
+  const size_t separator = column.find('=');
+  if (separator == std::string::npos) return false;
+  const std::string key = column.substr(0, separator);
+  return boost::contains(key, "slots") || boost::contains(key, "cpu") ||
+         boost::contains(key, "count");
+}
+
 // Returns a host with an empty name for a line that has none. `slot_count` is the bare number
 // of the earlier lines, if any.
 Result<Host> ParseLine(const std::string& line, std::string& slot_count) {
-  std::istringstream stream(line.substr(0, line.find('#')));
+  std::istringstream stream(JoinAssignments(line.substr(0, line.find('#'))));
   Host host;
   if (!(stream >> host.name)) return host;
   if (const size_t colon_index = host.name.find(':');
@@ -44,7 +66,7 @@ Result<Host> ParseLine(const std::string& line, std::string& slot_count) {
   }
   ROSTRUM_RETURN_IF_ERROR(ValidateColumn("host", host.name));
   for (std::string column; stream >> column;) {
-    if (column.find("slots=") != std::string::npos) continue;
+    if (IsSlotCount(column)) continue;
     if (column.find_first_not_of("0123456789") == std::string::npos) {
       if (slot_count.empty()) slot_count = column;
       if (slot_count == column) continue;

@@ -27,6 +27,7 @@ std::string QuoteArgument(const std::string& argument) {
 RemoteLauncher RemoteLauncher::CreateRemoteShell(std::string_view command) {
   std::vector<std::string> arguments;
   boost::split(arguments, command, boost::is_space(), boost::token_compress_on);
+  std::erase(arguments, "");
   arguments.emplace_back(kHostPlaceholder);
   arguments.emplace_back(kCommandPlaceholder);
   return {std::move(arguments), /*has_remote_shell=*/true};

@@ -121,6 +121,24 @@ Result<std::vector<Host>> ListSlurmHosts() {
   return MakeError(ErrorCode::kUnavailable, "Slurm job {} is not running", job_id);
 }
 
+// Before 22.05, --overlap lets a step use the resources of others, but does not share its own.
+Status CheckStepsCanOverlap() {
+  constexpr int kMinMajorVersion = 22;
+  if (!GetEnvironmentValue("SLURM_OVERLAP").empty()) return {};
+  const Result<std::string> text = RunProgram(MakeSlurmCommand({"srun", "--version"}));
+  std::string product;
+  int major_version = 0;
+  // A site's wrapper may print anything.
+  if (!text.ok() || !(std::istringstream(*text) >> product >> major_version) ||
+      !product.starts_with("slurm") || major_version >= kMinMajorVersion) {
+    return {};
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "before Slurm 22.05, the nodes' steps block every srun without --overlap, and "
+                   "this is Slurm {}; export SLURM_OVERLAP=1 in the job, or use --hostfile",
+                   major_version);
+}
+
 Result<LeafSwitches> ListLeafSwitches() {
   const Result<std::string> text = RunProgram(MakeSlurmCommand({"scontrol", "show", "topology"}));
   ROSTRUM_RETURN_IF_ERROR(text);

@@ -21,6 +21,9 @@ std::string GetSlurmJobId();
 // Returns the hosts that the current job still has, in all its components, without their racks.
 Result<std::vector<Host>> ListSlurmHosts();
 
+// Fails if the step of a node would keep the job's other steps from starting.
+Status CheckStepsCanOverlap();
+
 // The names of the hosts under each leaf switch.
 using LeafSwitches = std::map<std::string, std::vector<std::string>>;
 // Returns the leaves of topology/tree or the base blocks of topology/block, if the site has any.

@@ -231,6 +231,16 @@ Result<fs::path> ResolveSpacePath(std::string_view path) {
   return MakeError(ErrorCode::kInvalidArgument, "space {:?}: {}", path, error.message());
 }
 
+Status CheckRestoreIsFinished(const fs::path& space_path) {
+  const Status status = ReadTrustedFile(space_path / kUnfinishedRestoreFile, 0).status();
+  if (status.code() == ErrorCode::kNotFound) return {};
+  ROSTRUM_RETURN_IF_ERROR(status);
+  return MakeError(ErrorCode::kUnavailable,
+                   "the restore of space {:?} has not finished; if it failed, run `rostrum down "
+                   "--discard`, and then `rostrum up --restore` again",
+                   space_path.string());
+}
+
 std::string EscapeLabel(std::string_view label) {
   std::string file_name;
   for (const char character : label) {

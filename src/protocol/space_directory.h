@@ -27,6 +27,9 @@ inline constexpr std::string_view kAncestryFile = "restored-from";
 // Returns `path`, or $ROSTRUM_SPACE if `path` is empty, as an absolute path.
 Result<std::filesystem::path> ResolveSpacePath(std::string_view path);
 
+// Returns kUnavailable while `rostrum up --restore` runs, and after it has failed.
+Status CheckRestoreIsFinished(const std::filesystem::path& space_path);
+
 // Checks that the name, host and rack are UTF-8 text of at most 64 bytes. The rack may be empty.
 Status ValidateContact(const NodeContact& contact);
 

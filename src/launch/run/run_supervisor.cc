@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <thread>
 
 #include "console/command.h"
 #include "console/text.h"
+#include "launch/run/attempt_counter.h"
 #include "launch/run/death_filter.h"
 #include "launch/run/exit_record.h"
 #include "launch/run/heartbeat_sender.h"
@@ -22,6 +24,24 @@ namespace {
 constexpr int kFinalHeartbeatCount = 3;
 // Linux repeats a lost SYN after 1 s and after 3 s, or sooner.
 constexpr Duration kHostProbeTimeout = std::chrono::seconds(4);
+// In failure timeouts: the longest outage that uses no attempt, and the longest wait until a
+// suspect node has answered or is dead.
+constexpr int kOutageTimeoutFactor = 11;
+constexpr int kSuspectTimeoutFactor = 3;
+
+bool IsUndecided(const NodeStatus& node) {
+  return !node.is_ready && node.entry.state != NodeState::kDead;
+}
+
+// An empty name stands for a space that does not answer.
+std::set<std::string> ListAbsentNodes(const Result<SpaceStatus>& status) {
+  if (!status.ok()) return {""};
+  std::set<std::string> names;
+  for (const NodeStatus& node : status->nodes) {
+    if (!node.is_ready && !HasLeftByDrain(node.entry)) names.insert(node.entry.contact.name);
+  }
+  return names;
+}
 
 struct RunOutcome {
   int exit_code = 0;
@@ -98,18 +118,43 @@ class RunSupervisor {
     while (true) {
       const Result<PlacedRun> run = BeginPlacedRun();
       ROSTRUM_RETURN_IF_ERROR(run);
-      ++attempt_count_;
       const Result<RunOutcome> outcome = ExecuteRun(*run);
       ROSTRUM_RETURN_IF_ERROR(outcome);
       ROSTRUM_RETURN_IF_ERROR(CheckRunIsCurrent(settings_.failure_timeout));
       if (outcome->exit_code != 0) {
         Report("has failed: " + outcome->description);
         ROSTRUM_RETURN_IF_ERROR(CheckInterruption());
-        if (attempt_count_ < options_.attempt_limit) continue;
+        const Result<bool> has_attempt = WaitForNextAttempt(run->run);
+        ROSTRUM_RETURN_IF_ERROR(has_attempt);
+        if (*has_attempt) continue;
       }
       PublishExitCode(outcome->exit_code);
       return outcome->exit_code;
     }
+  }
+
+  // Returns false once the attempts are used.
+  Result<bool> WaitForNextAttempt(const Run& failed_run) {
+    ObserveAbsentNodes(admin_.Call(session::StatusRequest{settings_.failure_timeout}));
+    attempts_.RecordFailure(failed_run.step, Clock::now());
+    if (attempts_.ChooseAction(Clock::now()) == AttemptCounter::Action::kWait)
+      Report("has no successor yet: waiting for absent nodes to return");
+    while (true) {
+      const AttemptCounter::Action action = attempts_.ChooseAction(Clock::now());
+      if (action != AttemptCounter::Action::kWait)
+        return action == AttemptCounter::Action::kBeginRun;
+      PollUntil(call_.is_interrupted, settings_.failure_timeout / 4);
+      ROSTRUM_RETURN_IF_ERROR(CheckInterruption());
+      ROSTRUM_RETURN_IF_ERROR(CheckRunIsCurrent(settings_.failure_timeout / 4));
+      ObserveAbsentNodes(admin_.Call(session::StatusRequest{settings_.failure_timeout}));
+    }
+  }
+
+  // Without an answer, no node counts as returned.
+  void ObserveAbsentNodes(const Result<SpaceStatus>& status) {
+    if (status.ok()) absent_names_.clear();
+    absent_names_.merge(ListAbsentNodes(status));
+    attempts_.ObserveAbsentNodes(absent_names_, Clock::now());
   }
 
   // begin_run can wait for minutes, so the hosts are selected after it. If that changes the
@@ -120,10 +165,22 @@ class RunSupervisor {
       if (run || !options_.name_count) {
         Result<SpaceStatus> status = FetchStatus();
         ROSTRUM_RETURN_IF_ERROR(status);
+        ObserveAbsentNodes(status);
+        const Result<NodeNamesByHost> node_names = ReadNodeNames(space_);
+        ROSTRUM_RETURN_IF_ERROR(node_names);
         placed.nodes = std::move(status->nodes);
-        Result<StageHosts> hosts = SelectStageHosts(placed.nodes, silent_hosts_, call_);
+        Result<StageHosts> hosts =
+            SelectStageHosts(placed.nodes, *node_names, silent_hosts_, call_);
         ROSTRUM_RETURN_IF_ERROR(hosts);
         placed.hosts = *std::move(hosts);
+      }
+      // srun would apply the count to each component that it selects.
+      const auto is_in_later_component = [](const Host& host) { return host.job_component > 0U; };
+      if (!options_.name_count &&
+          std::ranges::any_of(placed.hosts.job_hosts, is_in_later_component)) {
+        return Status(
+            ErrorCode::kInvalidArgument,
+            "--name-count auto cannot count the ranks of a heterogeneous job; pass a number");
       }
       const uint64_t name_count =
           options_.name_count.value_or(placed.hosts.CountUsableHosts() * options_.ranks_per_host);
@@ -199,17 +256,23 @@ class RunSupervisor {
         return RunOutcome{*exit_code, fmt::format("the command exited with code {}", *exit_code)};
       ROSTRUM_RETURN_IF_ERROR(CheckInterruption());
       ROSTRUM_RETURN_IF_ERROR(CheckRunIsCurrent(settings_.failure_timeout / 4));
-      if (const Status health = CheckWriters(deaths); !health.ok())
+      if (const Status health = CheckWriters(process, deaths); !health.ok())
         return RunOutcome{GetExitCode(health.code()), health.message()};
     }
   }
 
+  // A node that is only suspect must not cost the whole run its host.
   Result<SpaceStatus> FetchStatus() {
     Result<SpaceStatus> status = SpaceStatus();
+    std::optional<TimePoint> deadline;
     PollUntil(
         [&] {
           status = admin_.Call(session::StatusRequest{settings_.failure_timeout});
-          return status.ok() || call_.is_interrupted();
+          if (!status.ok()) return call_.is_interrupted();
+          if (!deadline)
+            deadline = Clock::now() + kSuspectTimeoutFactor * settings_.failure_timeout;
+          return std::ranges::none_of(status->nodes, IsUndecided) || Clock::now() >= *deadline ||
+                 PollUntil(call_.is_interrupted, settings_.GetSuspicionTimeout());
         },
         call_.timeout);
     return status;
@@ -227,15 +290,21 @@ class RunSupervisor {
     return {ErrorCode::kFenced, "the run is superseded"};
   }
 
-  // Fails if the host of a TCP writer is silent, or if a writer was on the host of a node that has
+  // Fails if the host of a TCP writer is silent, or if a client was on the host of a node that has
   // died. A name that has not been put yet can be on any host.
-  Status CheckWriters(DeathFilter& deaths) {
+  Status CheckWriters(const StageProcess& process, DeathFilter& deaths) {
     if (deaths.HasSilentNodes()) {
       const auto status = admin_.Call(session::StatusRequest{settings_.GetSuspicionTimeout()});
       if (status.ok()) deaths.ObserveStatus(status->nodes);
     }
     const Result<RunObservation> observation = Observe();
     if (!observation.ok()) return {};
+    // A node that returns during the run may have another outage later.
+    const auto may_have_returned = [&](const std::string& name) {
+      return std::ranges::count(observation->dead_node_names, name) == 0;
+    };
+    if (std::ranges::any_of(absent_names_, may_have_returned))
+      ObserveAbsentNodes(admin_.Call(session::StatusRequest{settings_.GetSuspicionTimeout()}));
     std::vector<SilentWriter> writers = observation->silent_writers;
     std::erase_if(writers, [this](const SilentWriter& writer) { return writer.run != run_; });
     silent_hosts_ = FindUnreachableHosts(writers, kHostProbeTimeout);
@@ -246,6 +315,11 @@ class RunSupervisor {
     const std::vector<std::string> dead_names =
         deaths.SelectNewDeaths(observation->dead_node_names);
     if (dead_names.empty()) return {};
+    for (const std::string& name : dead_names) {
+      if (process.HasClientOnNode(name))
+        return MakeError(ErrorCode::kUnavailable, "{} died, and its host had a client of the run",
+                         name);
+    }
     const Result<uint64_t> writer_count = admin_.Call(
         session::CountLiveWritersRequest{options_.stream, run_, settings_.failure_timeout});
     if (!writer_count.ok()) return {};
@@ -274,7 +348,8 @@ class RunSupervisor {
   RunId next_run_ = 1;
   RunId announced_run_ = 0;  // Of the heartbeats.
   uint64_t name_count_ = 0;  // Of `run_`, if this process has begun it.
-  uint32_t attempt_count_ = 0;
+  AttemptCounter attempts_{options_.attempt_limit, kOutageTimeoutFactor* settings_.failure_timeout};
+  std::set<std::string> absent_names_;
   std::vector<std::string> silent_hosts_;  // They have ended the run, and the next one avoids them.
 };
 

@@ -6,6 +6,7 @@
 
 #include "launch/slurm.h"
 #include "protocol/admin_messages.h"
+#include "protocol/member_list.h"
 #include "rostrum/client.h"
 
 namespace rostrum {
@@ -23,7 +24,9 @@ struct StageHosts {
 };
 
 // In a Slurm job, those `silent_hosts` count as failed that have no node which is ready.
+// `node_names` is the result of ReadNodeNames.
 Result<StageHosts> SelectStageHosts(const std::vector<NodeStatus>& nodes,
+                                    const NodeNamesByHost& node_names,
                                     const std::vector<std::string>& silent_hosts,
                                     const CallOptions& call);
 

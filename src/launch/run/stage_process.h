@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "launch/process.h"
 #include "launch/run/run_supervisor.h"
 #include "launch/run/stage_hosts.h"
@@ -27,6 +28,8 @@ class StageProcess {
   // Tells the command its run and its hosts.
   Status Start(const StageHosts& hosts, const CallOptions& call);
   std::optional<int> WaitForExit(Duration timeout);
+  // True if a client of the command has connected to the node from the node's own host.
+  bool HasClientOnNode(const std::string& node_name) const;
 
  private:
   const std::filesystem::path space_path_;
@@ -35,6 +38,9 @@ class StageProcess {
   const uint64_t name_count_;
   const std::string slurm_step_prefix_;    // The run id follows it.
   const std::filesystem::path directory_;  // Holds the files of this run, and has its step name.
+  const std::string run_variable_;         // The value of ROSTRUM_RUN.
+  const std::filesystem::path client_directory_;
+  std::vector<FileDescriptor> wrapper_files_;  // The command's $PATH may refer to them.
   std::optional<Process> process_;
 };
 

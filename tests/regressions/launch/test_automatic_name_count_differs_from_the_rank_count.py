@@ -1,10 +1,4 @@
-"""With --name-count auto, a heterogeneous job or mpirun starts another number of ranks.
-
-Trigger: no fault. The stage is `srun --het-group=0,1` in a heterogeneous job, or `mpirun`.
-
-Cause: StageProcess::Start (src/launch/run/stage_process.cc) sets SLURM_NTASKS to the total, which
-srun applies to each component. Open MPI reads SLURM_TASKS_PER_NODE, which keeps the job's value.
-"""
+"""With --name-count auto, each name has one rank, or `rostrum run` refuses the job."""
 
 import pytest
 
@@ -27,7 +21,6 @@ def check_rank_count(site, job_options, launcher):
     assert is_refused or counts == ["8"] * 8, f"{len(counts)} ranks ran for {counts[:1]} names"
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize(
     ("job_options", "launcher"),
     [

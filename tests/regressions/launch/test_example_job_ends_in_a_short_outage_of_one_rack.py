@@ -1,12 +1,4 @@
-"""The example Slurm job ends during a network outage of one rack, which returns after 15 s.
-
-Trigger: an ordinary fault within the failure model. The links of one rack of two hosts are down for
-15 s. The job has one spare host, as the example advises.
-
-Cause: RunSupervisor::ExecuteRuns (src/launch/run/run_supervisor.cc) begins each run without a
-delay, and does not wait for the excluded hosts. `srun` refuses the step at once, so the other four
-attempts last under a second. The script then runs `rostrum down`, and the allocation is gone.
-"""
+"""The example Slurm job outlasts a short outage of one rack."""
 
 import time
 
@@ -63,7 +55,6 @@ def count_running_ranks_after_outage(site, host_indexes):
     return len(list_progress_files())
 
 
-@pytest.mark.xfail(strict=False)
 def test_stage_continues_after_an_outage_of_one_rack(site):
     assert count_running_ranks_after_outage(site, host_indexes=[2, 5]) == RANK_COUNT, (
         "every host is back and nothing is lost, but rostrum run has given up"

@@ -1,9 +1,4 @@
-"""`up --hostfile` refuses slot counts that Open MPI accepts, and calls them racks.
-
-Trigger: a hostfile with `slots = 4`, `cpu=4` or `count=4`. `mpirun` starts four ranks for each.
-
-Cause: `ParseLine` (src/launch/hostfile.cc) skips only a column that contains "slots=".
-"""
+"""`up --hostfile` ignores the slot counts that Open MPI accepts."""
 
 import pytest
 
@@ -16,7 +11,6 @@ def check_hosts_are_listed(path, slot_count):
     assert result.stdout.split() == ["cn00", "cn01", "cn02"], result.stderr
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize("slot_count", ["slots = 4", "cpu=4", "count=4"])
 def test_slot_count_is_ignored(tmp_path, slot_count):
     check_hosts_are_listed(tmp_path / "hosts", slot_count)

@@ -1,49 +1,39 @@
-"""On Slurm 21.08, no plain `srun` of the job can start after `rostrum up --slurm`.
-
-Trigger: Slurm before 22.05, as in Ubuntu 22.04. ROSTRUM_TEST_OLD_SLURM is the prefix of such an
-installation; the result is from the tag slurm-21-08-8-2.
-
-Cause: MakeSrunCommand (src/launch/slurm.cc) passes --overlap --whole. Before 22.05, --overlap only
-lets a step use the CPUs of others (srun(1)), and its own CPUs and memory count as taken. So the
-node's step takes the whole host, and the user's srun waits until the job's time limit.
-"""
+"""`up --slurm` refuses a Slurm before 22.05, where its nodes would block the job's other steps."""
 
 import os
-from pathlib import Path
 
 import pytest
 
-from virtual_hosts import NODE_OPTIONS, VirtualHost
+from harness import run_cli
 
-OLD_SLURM_PREFIX = os.environ.get("ROSTRUM_TEST_OLD_SLURM")
-
-pytestmark = pytest.mark.skipif(not OLD_SLURM_PREFIX, reason="needs ROSTRUM_TEST_OLD_SLURM")
-
-
-@pytest.fixture
-def run_in_job(monkeypatch, request):
-    prefix = Path(OLD_SLURM_PREFIX)
-    start_daemon = VirtualHost.start_daemon
-    monkeypatch.setenv("PATH", f"{prefix / 'bin'}:{os.environ['PATH']}")
-    monkeypatch.setattr(
-        VirtualHost,
-        "start_daemon",
-        lambda host, path, *arguments: start_daemon(
-            host, prefix / "sbin" / Path(path).name, *arguments
-        ),
-    )
-    site = request.getfixturevalue("site")
-    site.start_slurm(rack_count=3)
-    return site.allocate_job()
+# Stands in for squeue, scontrol and srun in a job of three hosts. It starts no task.
+SLURM_SCRIPT = """#!/bin/sh
+case "${0##*/} $*" in
+  squeue*) echo "1 1 h[1-3]" ;;
+  "scontrol show hostnames"*) echo h1 h2 h3 ;;
+  "srun --version") echo "$TEST_SLURM_VERSION" ;;
+  srun*) echo "a step was requested" >&2; exit 1 ;;
+esac
+"""
 
 
-def check_step(run_in_job):
-    result = run_in_job("srun --immediate=15 --wait=0 hostname", check=False)
-    assert len(result.stdout.split()) == 128, f"the step has not got every core: {result.stderr}"
-
-
-@pytest.mark.xfail(strict=False)
-def test_step_uses_every_core_beside_the_nodes(run_in_job):
-    result = run_in_job(f"rostrum up --slurm {NODE_OPTIONS}", check=False)
-    assert result.returncode == 0 or "22.05" in result.stderr  # A clear refusal is correct too.
-    check_step(run_in_job)
+@pytest.mark.parametrize(
+    ("version", "overlap", "message"),
+    [
+        ("slurm-wlm 21.08.5", "", "before Slurm 22.05"),
+        ("slurm 21.08.8-2", "1", "a step was requested"),
+        ("slurm 22.05.8", "", "a step was requested"),
+    ],
+)
+def test_up_requests_no_step_that_would_block_others(tmp_path, version, overlap, message):
+    for name in ("squeue", "scontrol", "srun"):
+        (tmp_path / name).write_text(SLURM_SCRIPT)
+        (tmp_path / name).chmod(0o700)
+    environment = os.environ | {
+        "PATH": f"{tmp_path}:{os.environ['PATH']}",
+        "SLURM_JOB_ID": "1",
+        "SLURM_OVERLAP": overlap,
+        "TEST_SLURM_VERSION": version,
+    }
+    result = run_cli("up", "--slurm", f"--space={tmp_path}/space", env=environment, check=False)
+    assert message in result.stderr

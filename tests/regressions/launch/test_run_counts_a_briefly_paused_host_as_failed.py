@@ -1,12 +1,4 @@
-"""If a node is suspect for 3 s at a restart, `rostrum run` gives up, or drops its host for good.
-
-Trigger: the stage fails while one node is silent for 3 s. A short network outage causes both at
-once, and can make any number of nodes suspect.
-
-Cause: SelectHosts (src/launch/run/stage_hosts.cc) takes every node that is not ready in one status
-for a failed host, and RunSupervisor::ExecuteRuns repeats without a delay. With a fixed count, srun
-refuses all five attempts within a second. With auto, the whole next run lacks that host.
-"""
+"""`rostrum run` keeps the host of a node that is only suspect at a restart."""
 
 import time
 
@@ -55,7 +47,6 @@ def check_restart(site, name_count, is_paused):
     )
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize("name_count", ["4", "auto"])
 def test_stage_resumes_on_every_host_that_has_not_failed(site, name_count):
     check_restart(site, name_count, is_paused=True)

@@ -1,12 +1,4 @@
-"""`rostrum run` excludes a healthy host from every later job, once its node has been removed.
-
-Trigger: no fault. With --spill-dir, the node on h4 is drained in one job. The next job has h4
-again. `up` omits its node, as documented, and the stage needs all four hosts.
-
-Cause: RunSupervisor::FetchStatus (src/launch/run/run_supervisor.cc) keeps the entries with
-was_drained, unlike StatusSource. SelectHosts takes such an entry for a failed host, so srun gets
---exclude=h4 and refuses every attempt.
-"""
+"""`rostrum run` uses a host whose node was drained in an earlier job."""
 
 import pytest
 
@@ -30,6 +22,5 @@ def check_next_job(site, hosts):
     assert sorted(result.stdout.split()) == hosts, f"no host has failed, but: {result.stderr}"
 
 
-@pytest.mark.xfail(strict=False)
 def test_stage_uses_a_host_whose_node_an_earlier_job_drained(site):
     check_next_job(site, ["h1", "h2", "h3", "h4"])

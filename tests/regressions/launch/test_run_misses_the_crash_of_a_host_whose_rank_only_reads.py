@@ -1,18 +1,7 @@
-"""`rostrum run` does not restart a stage after the crash of a host whose rank puts nothing.
-
-Trigger: an ordinary fault. Every host has a node and a connected rank, but only rank 0 puts, as in
-the DDP loop of docs/pytorch.md (`--stream model --name-count 1`) or with aggregated output. Another
-rank's host crashes silently, so the survivors wait in a collective, and `mpirun` does not exit.
-
-Cause: RunSupervisor::CheckWriters (src/launch/run/run_supervisor.cc) ignores a node's death if the
-other hosts have put all names. LocalWriters (src/node/put/local_writers.cc) records only puts, and
-not the clients that belong to the run. No option makes a death on the stage's hosts end the run.
-"""
+"""`rostrum run` restarts a stage after the crash of a host whose rank only reads."""
 
 import contextlib
 import sys
-
-import pytest
 
 from harness import wait_until
 from virtual_hosts import MPI_VARIABLES, NODE_OPTIONS
@@ -63,7 +52,6 @@ def is_restarted_after_crash(site, name_count):
     return has_all_ranks(2)
 
 
-@pytest.mark.xfail(strict=False)
 def test_stage_restarts_after_the_crash_of_a_reading_rank(site):
     assert is_restarted_after_crash(site, name_count=1), (
         "a host with a node and a rank of the stage has been dead for 50 s, but run 1 continues"

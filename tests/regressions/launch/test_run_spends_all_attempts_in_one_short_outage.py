@@ -1,17 +1,7 @@
-"""One network outage of 15 s ends a campaign, because `rostrum run` spends every attempt on it.
-
-Trigger: the two holders of the fed-back `model` are cut off for 15 s. The stage reads `model` in
-each step, as examples/lammps/simulate.py does. No process fails, and no byte is lost.
-
-Cause: RunSupervisor::ExecuteRuns (src/launch/run/run_supervisor.cc) begins the next run without any
-delay, and never resets `attempt_count_`. It waits only for a loss in the stage's own stream. Each
-run fails at its first read of `model`, so the default five attempts last about two seconds.
-"""
+"""A short outage does not use up the attempts of `rostrum run`."""
 
 import sys
 import time
-
-import pytest
 
 from harness import EXECUTABLE, make_environment, spawn_process
 from network_faults import block_both_directions
@@ -59,7 +49,6 @@ def supervise_through_outage(create_cluster, shape_network, directory, cut_holde
         supervisor.kill()
 
 
-@pytest.mark.xfail(strict=False)
 def test_stage_outlasts_a_short_outage_of_two_hosts(create_cluster, shape_network, tmp_path):
     assert supervise_through_outage(create_cluster, shape_network, tmp_path, 2) == 0, (
         "rostrum run gave up during an outage of 15 s in which nothing was lost"

@@ -1,13 +1,4 @@
-"""After `up --restore` has failed, `rostrum run` reports a first start, or an old step.
-
-Trigger: the next job's disks are too small for the checkpoint (plain use), or one of its files is
-damaged. `up` fails, but leaves an empty or partly filled space running, whose `status` has no
-problem. The job then computes the campaign again, and each of its checkpoints is refused.
-
-Cause: only `up`, `checkpoint` and `export` call CheckRestoreIsFinished
-(src/cli/checkpoint_command.cc). RunStage (src/cli/run_command.cc), `begin_run`, `status` and the
-clients do not, and the failed `up` does not stop its nodes.
-"""
+"""After a failed `up --restore`, no stage begins below the step of the checkpoint."""
 
 import os
 
@@ -47,7 +38,6 @@ def find_start_step(directory, fault):
         return stage.stdout.strip() or None
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize("fault", ["small_disks", "damaged_file"])
 def test_stage_does_not_start_below_the_checkpoint(disk_directory, fault):
     assert find_start_step(disk_directory, fault) in (None, str(LAST_STEP)), (

@@ -1,12 +1,4 @@
-"""After two resumes on other hosts, `rostrum run` starts ranks on a crashed host.
-
-Trigger: three jobs resume one space with --spill-dir. The third has host h1 of the first job, and
-host h4 of the second, which keeps the node named "h1". Then h4 crashes.
-
-Cause: SelectHosts (src/launch/run/stage_hosts.cc) takes a node's name for its host whenever the job
-has a host of that name. Node "h1" on h4 is counted for h1, so h4 is neither healthy nor failed,
-and every attempt fails there.
-"""
+"""`rostrum run` finds the hosts of nodes that a resume has moved."""
 
 import pytest
 
@@ -47,11 +39,9 @@ def check_stage_after_a_crash(site, last_host):
     ), f"the stage has not run on the three healthy hosts: {result.stderr}"
 
 
-@pytest.mark.xfail(strict=False)
 def test_hostfile_has_every_host_whose_node_answers(site):
     check_hostfile(site, "h1")
 
 
-@pytest.mark.xfail(strict=False)
 def test_stage_avoids_the_crashed_host(site):
     check_stage_after_a_crash(site, "h1")

@@ -1,12 +1,4 @@
-"""With SRUN_EXPORT_ENV, the ranks of `rostrum run -- srun` get no ROSTRUM_RUN or start step.
-
-Trigger: no fault. The job sets SRUN_EXPORT_ENV to a list, which by srun(1) overrides
-SLURM_EXPORT_ENV.
-
-Cause: AdaptToSlurm (src/launch/run/stage_process.cc) extends only SLURM_EXPORT_ENV.
-"""
-
-import pytest
+"""The ranks of `rostrum run -- srun` get its variables in spite of SRUN_EXPORT_ENV."""
 
 from virtual_hosts import NODE_OPTIONS
 
@@ -22,6 +14,5 @@ def check_rank_environment(site, variable):
     assert result.stdout == "run=a:1\n", "the rank has not got ROSTRUM_RUN"
 
 
-@pytest.mark.xfail(strict=False)
 def test_rank_gets_the_run_with_srun_export_env(site):
     check_rank_environment(site, "SRUN_EXPORT_ENV")

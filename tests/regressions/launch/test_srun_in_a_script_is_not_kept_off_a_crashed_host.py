@@ -1,12 +1,4 @@
-"""With a colon in the space's path, or on a noexec mount, a script's `srun` uses a crashed host.
-
-Trigger: the space directory has a time in its name, as from `date -Iseconds`, or is on a filesystem
-that is mounted with noexec. The command of `rostrum run` is a script, and a host crashes.
-
-Cause: AdaptToSlurm (src/launch/run/stage_process.cc) writes the wrapper into the space directory
-and prepends that to $PATH. A colon splits the entry, and a shell skips a file that it may not
-execute, so the script silently runs the real srun, without --exclude and --job-name.
-"""
+"""A script's `srun` avoids a crashed host, also with a colon in the space's path, or noexec."""
 
 import pytest
 
@@ -30,7 +22,6 @@ def check_stage_after_a_crash(site, space_name, mount_option):
     assert result.returncode == 0, f"the stage has not avoided the crashed host: {result.stderr}"
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize(
     ("space_name", "mount_option"),
     [("space-2027-01-10T19:44:00", "exec"), ("space", "noexec")],

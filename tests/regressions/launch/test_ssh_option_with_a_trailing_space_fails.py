@@ -1,12 +1,4 @@
-"""`up --ssh "ssh $OPTIONS"` starts no node if the variable is empty.
-
-Trigger: no fault. The value of --ssh ends with a space.
-
-Cause: RemoteLauncher::CreateRemoteShell (src/launch/remote_launcher.cc) keeps the empty word that
-boost::split yields, and ssh takes it for the host: "Could not resolve hostname :".
-"""
-
-import pytest
+"""`up --ssh` ignores a trailing space."""
 
 from diskless_site import start_space
 
@@ -16,6 +8,5 @@ def check_start(site, suffix):
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.xfail(strict=False)
 def test_up_ignores_a_trailing_space(site):
     check_start(site, " ")

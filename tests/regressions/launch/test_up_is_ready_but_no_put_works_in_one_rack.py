@@ -1,12 +1,4 @@
-"""`up --slurm` resumes a space in one rack and prints "Ready", but every put then times out.
-
-Trigger: the first job spans three leaf switches, so the failure domain is the rack, for good. The
-next job has as many hosts under one switch, which is what Slurm's tree topology prefers.
-
-Cause: only CreateInitialMap counts the domains. JoinNode (src/cluster/map_changes.cc) accepts the
-new rack labels, and StartRemoteSpace (src/launch/remote_space.cc) does not compare them with the
-space's failure domain. No put finds two domains, and no option of `up --slurm` avoids that.
-"""
+"""`up` does not report a space as ready that has resumed in too few racks for a put."""
 
 import pytest
 
@@ -33,6 +25,5 @@ def check_resume(site, host_list):
     )
 
 
-@pytest.mark.xfail(strict=False)
 def test_space_that_up_calls_ready_accepts_a_put(site):
     check_resume(site, "h1,h4,h7")
