@@ -5,9 +5,9 @@
 #include <string_view>
 #include <vector>
 
-#include "base/bytes.h"
 #include "protocol/contact.h"
 #include "protocol/recovery_generation.h"
+#include "protocol/shutdown_record.h"
 #include "protocol/space_settings.h"
 #include "rostrum/status.h"
 
@@ -20,11 +20,15 @@ inline constexpr std::string_view kProcessRecordDirectory = "processes";
 // the next one.
 inline constexpr std::string_view kSavedOptionsFile = "up-options.json";
 inline constexpr std::string_view kNodeNamesFile = "node-names.json";
+inline constexpr std::string_view kMemberListFile = "members.json";
 inline constexpr std::string_view kUnfinishedRestoreFile = "restoring";
 inline constexpr std::string_view kAncestryFile = "restored-from";
 
 // Returns `path`, or $ROSTRUM_SPACE if `path` is empty, as an absolute path.
 Result<std::filesystem::path> ResolveSpacePath(std::string_view path);
+
+// Returns kUnavailable while `rostrum up --restore` runs, and after it has failed.
+Status CheckRestoreIsFinished(const std::filesystem::path& space_path);
 
 // Checks that the name, host and rack are UTF-8 text of at most 64 bytes. The rack may be empty.
 Status ValidateContact(const NodeContact& contact);
@@ -39,7 +43,8 @@ class SpaceDirectory {
   // Returns kAlreadyExists if `path` holds a space.
   static Result<SpaceDirectory> Create(const std::filesystem::path& path,
                                        const SpaceSettings& settings);
-  // Returns kNotFound if `path` does not hold a space yet.
+  // Returns kNotFound if `path` does not hold a space yet. Both functions make the directory
+  // private, and every read refuses a file that another user owns or can write.
   static Result<SpaceDirectory> Open(const std::filesystem::path& path);
 
   const std::filesystem::path& path() const { return path_; }
@@ -73,12 +78,14 @@ class SpaceDirectory {
   // Deletes the files of the space and no others, so that Create succeeds again.
   Status Remove() const;
 
-  // A shutdown record has the final log positions of a node that stopped cleanly. It is valid for
-  // one start, so TakeShutdownRecord deletes it durably. That returns no bytes if there is none.
-  Status WriteShutdownRecord(std::string_view node_name, ByteView record) const;
-  Result<Bytes> TakeShutdownRecord(std::string_view node_name) const;
-  // True if the last process of the node flushed its replicas before it exited.
-  bool HasShutdownRecord(std::string_view node_name) const;
+  // Does nothing if another process has written the node's contact since, and may still run.
+  Status WriteShutdownRecord(std::string_view node_name, ShutdownRecord record) const;
+  // A record is valid for one start, so this deletes it durably. Returns an empty one if there is
+  // none, and omits the log positions of one that may have been restored from a backup.
+  Result<ShutdownRecord> TakeShutdownRecord(std::string_view node_name) const;
+  // True if the last process of the node has exited, and the replicas of `min_incarnation` or a
+  // later one are flushed.
+  bool HasShutdownRecord(std::string_view node_name, Incarnation min_incarnation = {}) const;
 
   // Records that `rostrum down` has saved the data. WriteContact deletes the mark.
   Status MarkStopped() const;
