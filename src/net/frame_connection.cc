@@ -31,14 +31,16 @@ void FrameConnection::StartClient(FrameParser::FrameCallback on_reply, CloseCall
 
 void FrameConnection::StartServer(Dispatcher& dispatcher, CloseCallback on_close) {
   is_server_ = true;
+  dispatcher_ = &dispatcher;
   const auto dispatch_frame = [this, &dispatcher](const FrameHeader& header, ByteView payload) {
     Responder responder;
     if (header.call_id != 0) {
-      responder = [weak_self = weak_from_this(), call_id = header.call_id](const Bytes& reply) {
-        if (const auto self = weak_self.lock()) self->SendReply(call_id, reply);
+      responder = [weak_self = weak_from_this(), call_id = header.call_id](const Bytes& reply,
+                                                                           ReplyLease lease) {
+        if (const auto self = weak_self.lock()) self->SendReply(call_id, reply, std::move(lease));
       };
     }
-    dispatcher.Dispatch(header.type_id, payload, std::move(responder));
+    dispatcher.Dispatch(header.type_id, payload, std::move(responder), {this, header.call_id});
   };
   StartClient(dispatch_frame, std::move(on_close));
 }
@@ -47,6 +49,8 @@ void FrameConnection::Close() {
   WriteQueue();
   watch_.reset();
   socket_ = FileDescriptor();
+  reply_leases_.clear();
+  if (dispatcher_ != nullptr) std::exchange(dispatcher_, nullptr)->CancelCalls(this);
 }
 
 void FrameConnection::SendFrame(uint32_t type_id, uint64_t call_id, ByteView payload) {
@@ -99,7 +103,11 @@ void FrameConnection::WriteQueue() {
   const Result<size_t> size = SendSome(socket_, buffers);
   // After a failed write, the reading side closes the connection, once it has handled the frames
   // that the peer sent first. One of them may be a ForkNotice (I7).
-  output_offset_ = size.ok() ? output_offset_ + *size : output_.size();
+  const uint64_t byte_count = size.ok() ? *size : GetQueuedBytes();
+  output_offset_ += byte_count;
+  written_bytes_ += byte_count;
+  while (!reply_leases_.empty() && reply_leases_.front().first <= written_bytes_)
+    reply_leases_.pop_front();
   if (output_offset_ >= GetQueuedBytes()) {
     output_.erase(output_.begin(), output_.begin() + static_cast<ptrdiff_t>(output_offset_));
     output_offset_ = 0;
@@ -112,9 +120,11 @@ void FrameConnection::WriteQueue() {
   watch_->SetEvents(events);
 }
 
-void FrameConnection::SendReply(uint64_t call_id, ByteView reply) {
+void FrameConnection::SendReply(uint64_t call_id, ByteView reply, ReplyLease lease) {
   if (reply.size() <= kMaxFramePayloadBytes) {
     SendFrame(kReplyTypeId, call_id, reply);
+    if (lease && watch_)
+      reply_leases_.emplace_back(written_bytes_ + GetQueuedBytes(), std::move(lease));
     if (reply.size() >= kMinUnbatchedReplyBytes) WriteQueue();
     return;
   }

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "net/dispatcher.h"
@@ -43,18 +45,22 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   void HandleEvents(uint32_t events);
   Status ReadFrames();
   void WriteQueue();
-  void SendReply(uint64_t call_id, ByteView reply);
+  void SendReply(uint64_t call_id, ByteView reply, ReplyLease lease);
 
   EpollLoop& loop_;
   FileDescriptor socket_;
   std::optional<DescriptorWatch> watch_;  // Empty before the start and after Close.
   bool is_server_ = false;
+  Dispatcher* dispatcher_ = nullptr;  // Of a server, until Close.
   FrameParser::FrameCallback on_frame_;
   CloseCallback on_close_;
   FrameParser parser_;
   std::vector<FileDescriptor> received_descriptors_;
   Bytes output_;
   size_t output_offset_ = 0;
+  uint64_t written_bytes_ = 0;
+  // Each is released when `written_bytes_` reaches the end of its reply.
+  std::list<std::pair<uint64_t, ReplyLease>> reply_leases_;
 };
 
 }  // namespace rostrum

@@ -2,11 +2,13 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/event_loop.h"
 #include "base/ids.h"
+#include "base/notifier.h"
 #include "base/task.h"
 #include "net/dispatcher.h"
 #include "protocol/contact.h"
@@ -46,6 +48,16 @@ class Rpc {
   template <RequestMessage Request>
   void Call(NodeId node, const Request&& request, TimePoint deadline) = delete;
 
+  // Call for a cancellable request that may wait in a queue of `node` for any time. It fails only
+  // if `node` has not confirmed for `silence_timeout` that the handler is running.
+  template <RequestMessage Request>
+  Task<Result<typename Request::Reply>> CallWhileRunning(NodeId node, const Request& request,
+                                                         Duration silence_timeout) {
+    static_assert(Request::kType.is_cancellable);
+    return DecodeReply<typename Request::Reply>(
+        RunCall(node, Request::kType, Encode(request), kNoDeadline, silence_timeout));
+  }
+
   Task<Result<Bytes>> CallEncoded(NodeId node, MessageType type, Bytes payload, TimePoint deadline);
 
   // Sends a notification, which is dropped if `node` is unreachable or its queue is full.
@@ -78,6 +90,12 @@ class Rpc {
   virtual bool CancelCall(CallId call) = 0;
 
  private:
+  Task<Result<Bytes>> RunCall(NodeId node, MessageType type, Bytes payload, TimePoint deadline,
+                              std::optional<Duration> silence_timeout);
+  // Notifies `ended` once the handler of `call` is not known to be running.
+  Task<> ProbeCall(NodeId node, Plane plane, CallId call, Duration silence_timeout,
+                   Notifier& ended);
+
   EventLoop& loop_;
   NodeId local_node_;
   Dispatcher dispatcher_;

@@ -190,13 +190,14 @@ Status TcpRpc::SendLocally(Plane plane, OutgoingMessage message, PendingCall& ca
     receiver.queued_local_bytes_ -= size;
     Responder responder;
     if (message.call != CallId{}) {
-      responder = [this, &receiver, id = message.call](Bytes reply) {
+      responder = [this, &receiver, id = message.call](Bytes reply, const ReplyLease& /*lease*/) {
         receiver.PostToPlane(*this, [this, id, reply = std::move(reply)]() mutable {
           FinishCall(id, std::move(reply));
         });
       };
     }
-    receiver.dispatcher().Dispatch(message.type_id, message.payload, std::move(responder));
+    receiver.dispatcher().Dispatch(message.type_id, message.payload, std::move(responder),
+                                   {this, ToInteger(message.call)});
   });
   return {};
 }

@@ -20,11 +20,22 @@ enum class Plane : uint8_t {
   kRelay,      // A connection that a node forwards to the data plane of a third one.
 };
 
+// What happens to the handler of a request when its caller stops waiting, or its connection closes.
+enum class Abandonment : uint8_t {
+  kRunsToEnd,
+  kCancelsHandler,  // Only for a handler that changes nothing.
+};
+
 struct MessageType {
-  constexpr MessageType(Plane plane, std::string_view name)
-      : plane(plane), id(static_cast<uint32_t>(HashText(name))), name(name) {}
+  constexpr MessageType(Plane plane, std::string_view name,
+                        Abandonment abandonment = Abandonment::kRunsToEnd)
+      : plane(plane),
+        is_cancellable(abandonment == Abandonment::kCancelsHandler),
+        id(static_cast<uint32_t>(HashText(name))),
+        name(name) {}
 
   Plane plane;  // The plane that handles the message at its destination.
+  bool is_cancellable;
   uint32_t id;
   std::string_view name;
 };

@@ -12,7 +12,8 @@ namespace rostrum {
 inline constexpr size_t kMaxRepairBatchSize = 128;
 
 // Has the effect of each of `requests`, and returns their statuses. The node reads the objects
-// from `source` with one request, and offers them in one log entry.
+// from `source` with one request, and offers them in one log entry. The reply is empty if that
+// read is still queued at the source. A repetition of the request then joins it.
 struct ReplicateBatchRequest {
   static constexpr MessageType kType{Plane::kData, "ReplicateBatch"};
   using Reply = std::vector<Status>;
@@ -23,7 +24,7 @@ struct ReplicateBatchRequest {
 
 // A ReadInlineRequest for each of `objects`. The element of one that fails is empty.
 struct ReadInlineBatchRequest {
-  static constexpr MessageType kType{Plane::kData, "ReadInlineBatch"};
+  static constexpr MessageType kType{Plane::kData, "ReadInlineBatch", Abandonment::kCancelsHandler};
   using Reply = std::vector<std::optional<Bytes>>;
 
   std::vector<ObjectId> objects;

@@ -128,12 +128,18 @@ struct ReplicateVersionRequest {
   bool is_conversion = false;  // Lineage still protects the version in part.
 };
 
+// The reads of each class queue separately for a holder's disk, so none waits behind another class.
+enum class ReadClass : uint8_t { kAwaited, kPrefetch, kRepair };
+
 // Returns the bytes of an inline object. Fails with kNotFound if the node has no complete copy.
 struct ReadInlineRequest {
-  static constexpr MessageType kType{Plane::kData, "ReadInline"};
+  static constexpr MessageType kType{Plane::kData, "ReadInline", Abandonment::kCancelsHandler};
   using Reply = Bytes;
 
   ObjectId object;
+  ReadClass read_class = ReadClass::kAwaited;
+  // Another holder has the same request. It fails with kBackpressure instead of joining a queue.
+  bool is_hedge = false;
 };
 
 // A shard's last attempt before it declares versions lost. The reply has the objects of which the

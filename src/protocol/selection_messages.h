@@ -59,13 +59,14 @@ inline ObjectDescriptor DescribeDownload(ObjectId object, uint64_t size) {
 
 // The reply has one element for each read.
 struct ReadSelectionsRequest {
-  static constexpr MessageType kType{Plane::kData, "ReadSelections"};
+  static constexpr MessageType kType{Plane::kData, "ReadSelections", Abandonment::kCancelsHandler};
   using Reply = std::vector<SelectedBytes>;
 
   std::vector<SelectionRead> reads;
   // If set, the receiver asks the holders for the sender, which cannot reach them. Otherwise it
   // reads its own copies.
   bool is_forwarded = false;
+  bool is_hedge = false;  // See ReadInlineRequest.
 };
 
 namespace session {

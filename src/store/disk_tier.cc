@@ -18,6 +18,10 @@ constexpr size_t kChunkWindowSize = 4;
 Status MakeDiskFullError() { return {ErrorCode::kBackpressure, "the disk tier has no space"}; }
 Status MakeRemovalError() { return {ErrorCode::kNotFound, "the copy was removed"}; }
 
+StagingPool CreateInlineReadPool(const std::shared_ptr<LoopHandle>& handle) {
+  return {handle, /*max_buffer_count=*/12, /*buffer_bytes=*/kMaxInlineBytes + kSectorBytes};
+}
+
 // Reads the first `length` bytes of `block`, or more if its header is longer.
 Status ReadHeader(Disk& disk, const DiskBlock& block, uint64_t length) {
   const AlignedMemory sectors(length);
@@ -73,7 +77,10 @@ DiskTier::DiskTier(const std::shared_ptr<LoopHandle>& handle, DiskQueue& queue, 
       stager_(std::make_shared<Stager>(handle, *this)),
       send_buffers_(handle, /*max_buffer_count=*/32),
       receive_buffers_(handle, /*max_buffer_count=*/16),
-      internal_buffers_(handle, /*max_buffer_count=*/12) {}
+      write_buffers_(handle, /*max_buffer_count=*/12),
+      load_buffers_(handle, /*max_buffer_count=*/12),
+      inline_read_buffers_{CreateInlineReadPool(handle), CreateInlineReadPool(handle),
+                           CreateInlineReadPool(handle)} {}
 
 DiskLocation DiskTier::AllocateFile(const ObjectDescriptor& object) {
   const BlockLayout layout(object);
@@ -123,7 +130,7 @@ Task<Status> DiskTier::SpillChunk(StoredCopy& copy, const DiskLocation& location
 Task<Status> DiskTier::RelocateChunk(StoredCopy& copy, const DiskLocation& location,
                                      uint32_t index) {
   const DiskLocation source = copy.GetDiskLocation();
-  const StagingPool::Buffer buffer = co_await internal_buffers_.Acquire();
+  const StagingPool::Buffer buffer = co_await write_buffers_.Acquire();
   const auto chunk = co_await ReadChunk(copy, source, index, buffer->bytes().data(), buffer);
   ROSTRUM_CO_RETURN_IF_ERROR(chunk);
   // A chunk in a pack file does not start at a sector boundary.
@@ -145,7 +152,7 @@ Task<Status> DiskTier::WriteBatch(PackBatch batch) {
 Task<Result<std::vector<DiskLocation>>> DiskTier::WritePackBlocks(PackBatch& batch, bool is_spill) {
   const DiskSpace::BlockList blocks = space_.AllocatePackBlocks(batch.block_lengths());
   if (blocks.empty()) co_return MakeDiskFullError();
-  const StagingPool::Buffer buffer = co_await internal_buffers_.Acquire();
+  const StagingPool::Buffer buffer = co_await write_buffers_.Acquire();
   const uint64_t start = blocks.front()->range.offset;
   const MutableByteView data = buffer->bytes().first(blocks.back()->range.GetEnd() - start);
   std::vector<DiskLocation> locations = batch.EncodeBlocks(blocks, data);
@@ -213,16 +220,16 @@ Task<Status> DiskTier::WriteInlineData(const StoredCopy& copy, ByteView data) {
 
 Task<Status> DiskTier::StageAndWriteData(const StoredCopy& copy, ByteView data) {
   const DiskLocation location = copy.GetDiskLocation();
-  const StagingPool::Buffer buffer = co_await internal_buffers_.Acquire();
+  const StagingPool::Buffer buffer = co_await write_buffers_.Acquire();
   const MutableByteView staged_data = buffer->bytes().first(data.size());
   std::copy(data.begin(), data.end(), staged_data.begin());
   co_return co_await WriteSectors(location.block, location.offset, staged_data, buffer);
 }
 
-Task<Result<Bytes>> DiskTier::ReadInlineData(const StoredCopy& copy) {
+Task<Result<Bytes>> DiskTier::ReadInlineData(const StoredCopy& copy, ReadClass read_class) {
   if (copy.GetDescriptor().size == 0) co_return Bytes();
   const DiskLocation location = copy.GetDiskLocation();
-  const StagingPool::Buffer buffer = co_await internal_buffers_.Acquire();
+  const StagingPool::Buffer buffer = co_await inline_read_buffers_[ToInteger(read_class)].Acquire();
   const auto chunk = co_await ReadChunk(copy, location, 0, buffer->bytes().data(), buffer);
   ROSTRUM_CO_RETURN_IF_ERROR(chunk);
   co_return CopyBytes(chunk->data);
@@ -236,7 +243,7 @@ Task<Status> DiskTier::LoadChunk(const StoredCopy& copy, const DiskLocation& loc
     const auto chunk = co_await ReadChunk(copy, location, index, sectors, destination);
     co_return chunk.status();
   }
-  const StagingPool::Buffer buffer = co_await internal_buffers_.Acquire();
+  const StagingPool::Buffer buffer = co_await load_buffers_.Acquire();
   const auto chunk = co_await ReadChunk(copy, location, index, buffer->bytes().data(), buffer);
   if (chunk.ok() && !destination)
     read_bytes_ -= chunk->data.size();  // Verification does not count.

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <memory>
 #include <utility>
 #include <vector>
 
+#include "protocol/replica_messages.h"
 #include "store/copy_table.h"
 #include "store/disk_space.h"
 #include "store/pack_batch.h"
@@ -48,7 +50,10 @@ class DiskTier {
 
   // These transfer the bytes of an inline copy that is only on disk.
   Task<Status> WriteInlineData(const StoredCopy& copy, ByteView data);
-  Task<Result<Bytes>> ReadInlineData(const StoredCopy& copy);
+  Task<Result<Bytes>> ReadInlineData(const StoredCopy& copy, ReadClass read_class);
+  bool HasQueuedInlineReads(ReadClass read_class) const {
+    return inline_read_buffers_[ToInteger(read_class)].HasWaiters();
+  }
 
   // Returns the copies whose headers in `file` are intact, except those of an earlier call.
   Task<CopyList> RecoverFile(SpillFileInfo file);
@@ -103,7 +108,10 @@ class DiskTier {
   // two nodes that copy to each other's disks could deadlock.
   StagingPool send_buffers_;
   StagingPool receive_buffers_;
-  StagingPool internal_buffers_;
+  // No write waits for the buffer of a read, so a flush ends under any load of reads.
+  StagingPool write_buffers_;
+  StagingPool load_buffers_;
+  std::array<StagingPool, 3> inline_read_buffers_;  // Indexed by ReadClass.
   ReadErrorHandler on_read_error_;
   std::map<SpillFileId, ScannedFile> unreadable_files_;
   uint64_t recovery_error_count_ = 0;

@@ -1,18 +1,24 @@
 #include "store/staging_pool.h"
 
+#include "base/scope_exit.h"
+
 namespace rostrum {
 
 Task<StagingPool::Buffer> StagingPool::Acquire() {
   const Future<Buffer> result(handle_->loop());
-  waiters_.push_back(result);
+  const auto waiter = waiters_.insert(waiters_.end(), result);
+  const ScopeExit leave_queue([&] {
+    if (!result.IsReady()) waiters_.erase(waiter);
+  });
   ServeWaiters();
-  return AwaitValue(result);
+  co_await result.Wait();
+  co_return std::move(result.GetValue());
 }
 
 void StagingPool::ServeWaiters() {
   while (!waiters_.empty() && acquired_count_ < max_buffer_count_) {
     if (idle_buffers_.empty())
-      idle_buffers_.push_back(std::make_shared<AlignedMemory>(kBufferBytes));
+      idle_buffers_.push_back(std::make_shared<AlignedMemory>(buffer_bytes_));
     const Buffer buffer = std::move(idle_buffers_.back());
     idle_buffers_.pop_back();
     ++acquired_count_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -21,11 +21,15 @@ class StagingPool {
   // Holds the sectors that cover any chunk.
   static constexpr uint64_t kBufferBytes = kMaxChunkBytes + kSectorBytes;
 
-  StagingPool(std::shared_ptr<LoopHandle> handle, size_t max_buffer_count)
-      : handle_(std::move(handle)), max_buffer_count_(max_buffer_count) {}
+  StagingPool(std::shared_ptr<LoopHandle> handle, size_t max_buffer_count,
+              uint64_t buffer_bytes = kBufferBytes)
+      : handle_(std::move(handle)),
+        max_buffer_count_(max_buffer_count),
+        buffer_bytes_(buffer_bytes) {}
 
-  // Serves requests in order.
+  // Serves requests in order. A cancelled one leaves the queue.
   Task<Buffer> Acquire();
+  bool HasWaiters() const { return !waiters_.empty(); }
 
  private:
   void ServeWaiters();
@@ -34,9 +38,10 @@ class StagingPool {
 
   std::shared_ptr<LoopHandle> handle_;
   size_t max_buffer_count_;
+  uint64_t buffer_bytes_;
   size_t acquired_count_ = 0;
   std::vector<Buffer> idle_buffers_;
-  std::deque<Future<Buffer>> waiters_;
+  std::list<Future<Buffer>> waiters_;
   TimePoint idle_deadline_;
   TaskGroup cleanup_;
 };

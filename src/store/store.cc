@@ -171,13 +171,18 @@ class TieredStore final : public Store {
     table_.Insert(AsStoredCopy(std::move(copy)));
   }
 
-  Task<Result<Bytes>> ReadInlineCopy(std::shared_ptr<Copy> base_copy) override {
+  Task<Result<Bytes>> ReadInlineCopy(std::shared_ptr<Copy> base_copy,
+                                     ReadClass read_class) override {
     const std::shared_ptr<StoredCopy> copy = AsStoredCopy(std::move(base_copy));
     table_.RecordRead(*copy);
     if (const auto memory = copy->PinMemory()) co_return CopyBytes(memory->GetChunk(0));
-    auto read = queue_.RunUnlessHung(ReadSpilledInlineCopy(copy), IoClass::kRead,
+    auto read = queue_.RunUnlessHung(ReadSpilledInlineCopy(copy, read_class), IoClass::kRead,
                                      copy->GetDescriptor().size);
     co_return co_await read;
+  }
+
+  bool HasQueuedInlineReads(ReadClass read_class) const override {
+    return disk_.HasQueuedInlineReads(read_class);
   }
 
   Task<Result<std::shared_ptr<ArenaBuffer>>> LoadCopy(std::shared_ptr<Copy> base_copy,
@@ -401,10 +406,11 @@ class TieredStore final : public Store {
     co_return copy->PinMemory();
   }
 
-  Task<Result<Bytes>> ReadSpilledInlineCopy(std::shared_ptr<StoredCopy> copy) {
+  Task<Result<Bytes>> ReadSpilledInlineCopy(std::shared_ptr<StoredCopy> copy,
+                                            ReadClass read_class) {
     if (copy->disk_operation) co_await copy->disk_operation->Wait();  // Joins a prefetch.
     if (const auto memory = copy->PinMemory()) co_return CopyBytes(memory->GetChunk(0));
-    co_return co_await disk_.ReadInlineData(*copy);
+    co_return co_await disk_.ReadInlineData(*copy, read_class);
   }
 
   Task<Status> WriteAndSyncCopy(std::shared_ptr<StoredCopy> copy,

@@ -168,7 +168,9 @@ class Store {
   virtual void ReinsertCopy(std::shared_ptr<Copy> copy) = 0;
 
   // Returns the bytes of a complete inline copy, from either tier.
-  virtual Task<Result<Bytes>> ReadInlineCopy(std::shared_ptr<Copy> copy) = 0;
+  virtual Task<Result<Bytes>> ReadInlineCopy(std::shared_ptr<Copy> copy, ReadClass read_class) = 0;
+  // True if ReadInlineCopy would wait behind other reads for a copy that is not in RAM.
+  virtual bool HasQueuedInlineReads(ReadClass read_class) const = 0;
   // Pins a complete copy in RAM, after reading it from disk if necessary. Fails with kBackpressure
   // if there is no RAM by `deadline`, or at once if waiting cannot help or a reader would
   // take the next stage's reserve (I19).

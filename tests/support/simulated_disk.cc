@@ -1,6 +1,7 @@
 #include "support/simulated_disk.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "base/errors.h"
 #include "base/notifier.h"
@@ -62,6 +63,8 @@ class SimulatedDisk::Handle final : public Disk {
   }
 
   Status Read(SpillFileId file, uint64_t offset, MutableByteView buffer) override {
+    ++disk_.read_count;
+    transferred_bytes_ += buffer.size();
     if (disk_.conditions.fails_reads) return MakeIoError();
     ROSTRUM_RETURN_IF_ERROR(CheckFileExists(file));
     const std::optional<uint64_t> unreadable_offset = disk_.files.at(file).unreadable_offset;
@@ -80,6 +83,7 @@ class SimulatedDisk::Handle final : public Disk {
     std::vector<uint64_t>& unsynced_offsets = disk_.files.at(file).unsynced_sector_offsets;
     for (uint64_t i = 0; i < data.size(); i += kSectorBytes) unsynced_offsets.push_back(offset + i);
     ++disk_.write_count;
+    transferred_bytes_ += data.size();
     return {};
   }
 
@@ -130,8 +134,26 @@ class SimulatedDisk::Handle final : public Disk {
     const Conditions& conditions = disk_.conditions;
     const uint64_t range = (conditions.max_delay - conditions.min_delay).count() + 1;
     co_await Sleep(loop_, conditions.min_delay + Duration(loop_.GenerateRandom() % range));
+    if (conditions.seek_time != Duration::zero() || conditions.bytes_per_second != 0) {
+      queued_jobs_.push_back(std::move(job));
+      if (device_.GetTaskCount() == 0) device_.Spawn(RunQueuedJobs());
+      co_return;
+    }
     while (conditions.is_hung) co_await Sleep(loop_, std::chrono::milliseconds(500));
     job();
+  }
+
+  Task<> RunQueuedJobs() {
+    const Conditions& conditions = disk_.conditions;
+    for (; !queued_jobs_.empty(); queued_jobs_.pop_front()) {
+      co_await Sleep(loop_, conditions.seek_time);
+      while (conditions.is_hung) co_await Sleep(loop_, std::chrono::milliseconds(500));
+      transferred_bytes_ = 0;
+      std::exchange(queued_jobs_.front(), nullptr)();
+      if (conditions.bytes_per_second == 0) continue;
+      co_await Sleep(loop_,
+                     Duration(transferred_bytes_ * std::nano::den / conditions.bytes_per_second));
+    }
   }
 
   Result<MutableByteView> FindSectors(SpillFileId id, Extent range) {
@@ -146,6 +168,9 @@ class SimulatedDisk::Handle final : public Disk {
 
   SimulatedDisk& disk_;
   EventLoop& loop_;
+  std::deque<std::function<void()>> queued_jobs_;
+  uint64_t transferred_bytes_ = 0;  // By the current job.
+  TaskGroup device_;
   TaskGroup jobs_;
 };
 

@@ -20,6 +20,10 @@ class SimulatedDisk {
     // Each job runs after a random delay in this range.
     Duration min_delay = std::chrono::microseconds(100);
     Duration max_delay = std::chrono::milliseconds(1);
+    // If either is set, the jobs share one queue, so the disk can saturate. Each then takes
+    // `seek_time` more, and the bytes that it reads or writes delay the next one.
+    Duration seek_time{};
+    uint64_t bytes_per_second = 0;
     uint64_t filesystem_bytes = 1024 * kGiB;
     uint64_t log_reserve_bytes = 0;         // Of the filesystem. It is only declared, not enforced.
     std::optional<WriteLimit> write_limit;  // It is only declared, not enforced.
@@ -53,6 +57,7 @@ class SimulatedDisk {
   Conditions conditions;
   FileMap files;  // Clear it to wipe the disk, or assign an earlier value to roll it back.
   Bytes reserve_usage;
+  uint64_t read_count = 0;
   uint64_t write_count = 0;
   uint64_t sync_count = 0;
 

@@ -35,7 +35,8 @@ class SimulatedNetwork::SimulatedRpc : public Rpc {
   }
 
   void SendMessage(NodeId node, MessageType type, Bytes payload, Caller caller);
-  void ReceiveMessage(uint32_t type_id, const Bytes& payload, Caller caller);
+  void ReceiveMessage(uint32_t type_id, const Bytes& payload, const SimulatedRpc& sender,
+                      Caller caller);
   void SendReply(Caller caller, Result<Bytes> reply);
   void FinishCall(CallId call, Result<Bytes> reply);
 
@@ -99,7 +100,7 @@ void SimulatedNetwork::SimulatedRpc::SendMessage(NodeId node, MessageType type, 
     Process* process = network_.FindProcess(node);
     const bool is_port_current = node == local_node() || port == network_.GetPort(node);
     if (process != nullptr && is_port_current) {
-      process->rpcs.at(type.plane).ReceiveMessage(type.id, payload, caller);
+      process->rpcs.at(type.plane).ReceiveMessage(type.id, payload, *this, caller);
     } else if (caller.rpc != nullptr &&
                (process != nullptr || network_.IsRefusingConnections(node))) {
       // With duplication, another copy of the request may have been delivered.
@@ -116,16 +117,17 @@ void SimulatedNetwork::SimulatedRpc::SendMessage(NodeId node, MessageType type, 
 }
 
 void SimulatedNetwork::SimulatedRpc::ReceiveMessage(uint32_t type_id, const Bytes& payload,
-                                                    Caller caller) {
+                                                    const SimulatedRpc& sender, Caller caller) {
   Responder responder;
   if (caller.rpc != nullptr) {
     const uint64_t key = ++call_count_;
     incoming_calls_.emplace(key, caller);
-    responder = [this, key, caller](Bytes reply) {
+    responder = [this, key, caller](Bytes reply, const ReplyLease& /*lease*/) {
       if (incoming_calls_.erase(key) > 0 && !is_stopped_) SendReply(caller, std::move(reply));
     };
   }
-  loop().Post([=, this] { dispatcher().Dispatch(type_id, payload, responder); });
+  const CallKey call{&sender, ToInteger(caller.call)};
+  loop().Post([=, this] { dispatcher().Dispatch(type_id, payload, responder, call); });
 }
 
 void SimulatedNetwork::SimulatedRpc::SendReply(Caller caller, Result<Bytes> reply) {

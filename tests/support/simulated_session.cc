@@ -58,7 +58,9 @@ Task<Result<Bytes>> SimulatedSession::CallEncoded(MessageType type, Bytes payloa
                                                   Duration timeout) {
   if (!IsOpen()) co_return Status(ErrorCode::kUnavailable, "the session is closed");
   const Future<Bytes> reply(loop_);
-  SendEncoded(type, std::move(payload), [reply](Bytes bytes) { reply.SetValue(std::move(bytes)); });
+  SendEncoded(type, std::move(payload), [reply](Bytes bytes, const ReplyLease& /*lease*/) {
+    reply.SetValue(std::move(bytes));
+  });
   const bool has_reply = co_await reply.Wait(loop_.MakeDeadline(timeout + std::chrono::seconds(1)));
   if (!has_reply) co_return MakeError(ErrorCode::kOutcomeUnknown, "no reply to {}", type.name);
   co_return std::move(reply.GetValue());

@@ -4,6 +4,7 @@
 #include <deque>
 #include <mutex>
 #include <set>
+#include <tuple>
 
 #include "base/checksum.h"
 #include "client/memory/memory_region.h"
@@ -15,6 +16,7 @@ namespace {
 // Bytes of this amount stay in the processors' caches between the gather and the send.
 constexpr uint64_t kMaxPieceBytes = kMaxChunkBytes;
 constexpr uint64_t kMaxChunkRangeBytes = 8 * kMiB;
+constexpr uint64_t kRegionBytes = 4 * kMaxChunkBytes;
 constexpr size_t kMaxConcurrentRequestCount = 8;
 // From these sizes on, the client downloads a piece from its holder. Smaller ones come in the reply
 // of its node, which saves a round trip, but takes them across the network twice over TCP.
@@ -26,7 +28,13 @@ struct SelectionPiece {
   size_t target_index;
   size_t piece_index;  // Within the target.
   SelectionRead read;
+  uint64_t object_offset = read.selection.GetObjectOffset(read.begin);  // As planned.
 };
+
+bool StartInSameChunk(const SelectionPiece& first, const SelectionPiece& second) {
+  return first.read.object == second.read.object &&
+         first.object_offset / kMaxChunkBytes == second.object_offset / kMaxChunkBytes;
+}
 
 // Pieces end at chunk boundaries, so that no chunk is read and verified twice.
 uint64_t FindPieceEnd(const ByteSelection& selection, uint64_t begin) {
@@ -78,6 +86,8 @@ class SelectionReader {
  private:
   // The pieces of a target alternate between its holders, unless the client's node has a copy.
   // Consecutive pieces belong to different targets, which each client visits in its own order.
+  // Those of one region of an object stay adjacent, because a holder reads a chunk once for each
+  // request.
   std::vector<SelectionPiece> PlanPieces(const Connection& connection) const {
     std::vector<SelectionPiece> pieces;
     for (size_t index = 0; index < targets_.size(); ++index) {
@@ -99,7 +109,8 @@ class SelectionReader {
     }
     const uint64_t seed = MixBits(Clock::now().time_since_epoch().count());
     std::ranges::sort(pieces, {}, [seed](const SelectionPiece& piece) {
-      return std::pair(piece.piece_index, MixBits(seed + piece.target_index));
+      const uint64_t region = hash_value(piece.read.object) + piece.object_offset / kRegionBytes;
+      return std::tuple(piece.piece_index, MixBits(seed + region), piece.object_offset);
     });
     return pieces;
   }
@@ -117,7 +128,8 @@ class SelectionReader {
       for (; count < std::min(pieces.size(), kMaxSelectionReadCount); ++count) {
         const SelectionPiece& piece = pieces[count];
         selected_bytes += piece.read.GetSize();
-        verified_bytes += std::min(piece.read.GetSpan() + kMaxChunkBytes,
+        const bool shares_chunk = count > 0 && StartInSameChunk(pieces[count - 1], piece);
+        verified_bytes += std::min(piece.read.GetSpan() + (shares_chunk ? 0 : kMaxChunkBytes),
                                    targets_[piece.target_index].object_size);
         if (count > 0 &&
             (selected_bytes > max_selected_bytes || verified_bytes > kMaxSelectionSpan)) {

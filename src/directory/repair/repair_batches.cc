@@ -35,9 +35,13 @@ void RepairScheduler::StartBatch(std::vector<Transfer> transfers) {
 }
 
 Task<> RepairScheduler::RunBatch(Transfer batch, std::vector<Transfer> transfers, Bytes request) {
-  auto call = DecodeReply<ReplicateBatchRequest::Reply>(
-      CallTarget(batch, ReplicateBatchRequest::kType, std::move(request)));
-  Result<std::vector<Status>> statuses = co_await call;
+  Result<std::vector<Status>> statuses = std::vector<Status>();
+  // The source's disk may have a queue of any length, which another target would only join.
+  while (statuses.ok() && statuses->empty()) {
+    auto call = DecodeReply<ReplicateBatchRequest::Reply>(
+        CallTarget(batch, ReplicateBatchRequest::kType, request));
+    statuses = co_await call;
+  }
   if (statuses.ok() && statuses->size() != transfers.size())
     statuses = Status(ErrorCode::kUnavailable, "the reply has the wrong number of statuses");
   sources_[batch.source].batched_count -= transfers.size();

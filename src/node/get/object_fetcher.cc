@@ -5,9 +5,18 @@
 #include "base/checksum.h"
 #include "base/errors.h"
 #include "base/scope_exit.h"
+#include "node/get/hedged_calls.h"
 #include "protocol/put_progress_messages.h"
 
 namespace rostrum {
+namespace {
+
+ReadClass GetReadClass(CopyPurpose purpose) {
+  if (purpose == CopyPurpose::kRead) return ReadClass::kAwaited;
+  return purpose == CopyPurpose::kPrefetch ? ReadClass::kPrefetch : ReadClass::kRepair;
+}
+
+}  // namespace
 
 struct ObjectFetcher::SharedFetch {
   SharedFetch(ObjectFetcher& fetcher, ObjectId object) : fetcher(fetcher), object(object) {}
@@ -23,6 +32,8 @@ struct ObjectFetcher::SharedFetch {
 };
 
 struct ObjectFetcher::InlineRead {
+  ReadClass read_class;
+  HedgedCalls calls;
   Notifier changed;
   size_t failure_count = 0;
   bool is_denied = false;
@@ -87,7 +98,7 @@ Task<ObjectFetcher::CopyResult> ObjectFetcher::FetchCopy(VersionRecord record, C
   if (*copy && (*copy)->GetChecksum() == record.checksum) co_return copy;
   if (object.IsInline()) {
     if (!inline_data) {
-      Result<Bytes> data = co_await ReadRemoteInline(record);
+      Result<Bytes> data = co_await ReadRemoteInline(record, GetReadClass(purpose));
       ROSTRUM_CO_RETURN_IF_ERROR(data);
       inline_data = std::move(*data);
     }
@@ -203,13 +214,14 @@ Task<Result<ReaderList>> ObjectFetcher::FailAtSuspicion(NodeId tracker) {
 }
 
 Task<Result<Bytes>> ObjectFetcher::ReadRemoteInline(const VersionRecord& record,
-                                                    bool may_look_up_again) {
+                                                    ReadClass read_class, bool may_look_up_again) {
   const std::vector<NodeId> sources = ListSources(record);
-  InlineRead read{Notifier(loop_)};
+  InlineRead read{read_class, HedgedCalls(loop_, view_), Notifier(loop_)};
   TaskGroup requests;
   // A failure or a hedge timeout starts the next request, and the earlier ones keep running.
   for (size_t index = 0; !read.data && read.failure_count < sources.size(); ++index) {
-    if (index < sources.size()) requests.Spawn(ReadInlineFrom(sources[index], record, read));
+    if (index < sources.size())
+      requests.Spawn(ReadInlineFrom(sources[index], record, read, /*is_repetition=*/index > 0));
     const bool can_hedge = index + 1 < sources.size();
     const bool is_last_wait = !can_hedge && read.is_denied && may_look_up_again;
     co_await read.changed.Wait(can_hedge || is_last_wait ? loop_.MakeDeadline(hedge_.GetTimeout())
@@ -221,14 +233,17 @@ Task<Result<Bytes>> ObjectFetcher::ReadRemoteInline(const VersionRecord& record,
                       record.object.name);
 }
 
-Task<> ObjectFetcher::ReadInlineFrom(NodeId source, const VersionRecord& record, InlineRead& read) {
-  const ReadInlineRequest request{record.object.id};
+Task<> ObjectFetcher::ReadInlineFrom(NodeId source, const VersionRecord& record, InlineRead& read,
+                                     bool is_repetition) {
   const SpaceSettings& settings = view_.settings();
   const TimePoint start_time = loop_.GetTime();
-  const TimePoint deadline =
-      start_time +
-      (view_.IsResponsive(source) ? settings.failure_timeout : settings.GetSuspicionTimeout());
-  Result<Bytes> data = co_await rpc_.Call(source, request, deadline);
+  const auto send = [&](bool is_hedge) {
+    const ReadInlineRequest request{record.object.id, read.read_class, is_hedge};
+    return rpc_.CallWhileRunning(
+        source, request,
+        view_.IsResponsive(source) ? settings.failure_timeout : settings.GetSuspicionTimeout());
+  };
+  Result<Bytes> data = co_await read.calls.RunCall<Bytes>(is_repetition, send);
   if (data.ok() && ComputeChecksum(*data) == record.checksum) {
     hedge_.RecordReplyTime(loop_.GetTime() - start_time);
     inline_counters_.received_bytes += data->size();

@@ -51,7 +51,8 @@ class ObjectFetcher {
   // Returns the verified bytes of an inline object from another holder, without storing them. If
   // a holder lacks it, `record` is probably outdated. With `may_look_up_again`, the call then waits
   // for the other holders only as long as for a hedge.
-  Task<Result<Bytes>> ReadRemoteInline(const VersionRecord& record, bool may_look_up_again = false);
+  Task<Result<Bytes>> ReadRemoteInline(const VersionRecord& record, ReadClass read_class,
+                                       bool may_look_up_again = false);
 
   // Returns the other holders of `record`, in random order but with the responsive ones first.
   std::vector<NodeId> ListSources(const VersionRecord& record) const {
@@ -76,7 +77,8 @@ class ObjectFetcher {
   Task<bool> HasMoreReadersThan(const ObjectDescriptor& object, size_t holder_count);
   Task<Result<ReaderList>> FailAtSuspicion(NodeId tracker);
   Task<Result<ReaderList>> RegisterReader(const ObjectDescriptor& object, uint32_t sample_size);
-  Task<> ReadInlineFrom(NodeId source, const VersionRecord& record, InlineRead& read);
+  Task<> ReadInlineFrom(NodeId source, const VersionRecord& record, InlineRead& read,
+                        bool is_repetition);
 
   EventLoop& loop_;
   Rpc& rpc_;

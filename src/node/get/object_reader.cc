@@ -35,9 +35,10 @@ std::string DescribeHolders(const VersionRecord& record, const ClusterView& view
 }  // namespace
 
 Task<Result<OpenedObject>> ObjectReader::Open(VersionRecord record, bool is_local_client,
-                                              TimePoint deadline, bool ignores_group_loss) {
+                                              TimePoint deadline, bool ignores_group_loss,
+                                              ReadClass read_class) {
   return OpenUntil(std::move(record), is_local_client ? Access::kSharedMemory : Access::kDownload,
-                   deadline, ignores_group_loss);
+                   deadline, ignores_group_loss, read_class);
 }
 
 Task<Result<OpenedObject>> ObjectReader::OpenPart(VersionRecord record, bool is_local_client,
@@ -47,13 +48,14 @@ Task<Result<OpenedObject>> ObjectReader::OpenPart(VersionRecord record, bool is_
       record.object.size <= kMaxWholeObjectBytes ||
       (record.object.IsInline() && is_local_client && IsInMemory(record.object.id));
   return OpenUntil(std::move(record), sends_whole_object ? Access::kDownload : Access::kSelection,
-                   deadline, /*ignores_group_loss=*/false);
+                   deadline, /*ignores_group_loss=*/false, ReadClass::kAwaited);
 }
 
 Task<Result<OpenedObject>> ObjectReader::OpenUntil(VersionRecord record, Access access,
-                                                   TimePoint deadline, bool ignores_group_loss) {
+                                                   TimePoint deadline, bool ignores_group_loss,
+                                                   ReadClass read_class) {
   Status last_error;
-  auto opening = OpenWithRetries(record, access, ignores_group_loss, last_error);
+  auto opening = OpenWithRetries(record, access, ignores_group_loss, read_class, last_error);
   auto object = co_await RunWithDeadline(loop_, std::move(opening), deadline);
   if (object) co_return std::move(*object);
   co_return MakeError(ErrorCode::kUnavailable,
@@ -70,10 +72,10 @@ Task<> ObjectReader::Prefetch(VersionRecord record) {
 
 Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord& record, Access access,
                                                          bool ignores_group_loss,
-                                                         Status& last_error) {
+                                                         ReadClass read_class, Status& last_error) {
   for (uint32_t failure_count = 1;; ++failure_count) {
-    Result<OpenedObject::Data> data =
-        co_await OpenFromHolders(record, access, /*is_first_attempt=*/failure_count == 1);
+    Result<OpenedObject::Data> data = co_await OpenFromHolders(
+        record, access, read_class, /*is_first_attempt=*/failure_count == 1);
     if (data.ok()) co_return OpenedObject{std::move(record), std::move(*data)};
     last_error = data.status();
 
@@ -93,7 +95,8 @@ Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord& record, 
       if (peer) {
         VersionRecord peer_record = record;
         peer_record.replicas = {ReplicaId{.node = *peer}};
-        data = co_await OpenFromHolders(peer_record, access, /*is_first_attempt=*/false);
+        data =
+            co_await OpenFromHolders(peer_record, access, read_class, /*is_first_attempt=*/false);
         if (data.ok()) co_return OpenedObject{std::move(record), std::move(*data)};
       }
       const TimePoint retry_time = loop_.MakeDeadline(view_.settings().GetSuspicionTimeout() / 4);
@@ -104,26 +107,27 @@ Task<Result<OpenedObject>> ObjectReader::OpenWithRetries(VersionRecord& record, 
 }
 
 Task<Result<OpenedObject::Data>> ObjectReader::OpenFromHolders(const VersionRecord& record,
-                                                               Access access,
+                                                               Access access, ReadClass read_class,
                                                                bool is_first_attempt) {
   if (access == Access::kSelection) co_return LocateHolders(record);
-  if (record.object.IsInline()) co_return co_await ReadInline(record, is_first_attempt);
+  if (record.object.IsInline()) co_return co_await ReadInline(record, read_class, is_first_attempt);
   if (access == Access::kSharedMemory) co_return co_await LoadIntoArena(record);
   co_await fetcher_.FetchIfManyReaders(record);
   co_return LocateHolders(record);
 }
 
 Task<Result<OpenedObject::Data>> ObjectReader::ReadInline(const VersionRecord& record,
+                                                          ReadClass read_class,
                                                           bool is_first_attempt) {
   if (fetcher_.IsFetching(record.object.id)) {
     std::ignore = co_await fetcher_.Fetch(record, CopyPurpose::kRead, loop_.GetTime());
   }
   if (const auto copy = store_.FindCopy(record.object.id);
       copy && copy->GetChecksum() == record.checksum) {
-    Result<Bytes> local_data = co_await store_.ReadInlineCopy(copy);
+    Result<Bytes> local_data = co_await store_.ReadInlineCopy(copy, read_class);
     if (local_data.ok()) co_return OpenedObject::Data(std::move(*local_data));
   }
-  Result<Bytes> data = co_await fetcher_.ReadRemoteInline(record, is_first_attempt);
+  Result<Bytes> data = co_await fetcher_.ReadRemoteInline(record, read_class, is_first_attempt);
   ROSTRUM_CO_RETURN_IF_ERROR(data);
   co_return OpenedObject::Data(std::move(*data));
 }

@@ -44,9 +44,10 @@ class ObjectReader {
 
   // Tries the holders, and looks up the record again, until `deadline`. Fails with kRetired, kLost,
   // kNotFound after the stream's deletion, or kUnavailable. For `ignores_group_loss`, see
-  // LookupRequest.
+  // LookupRequest. `read_class` applies to an inline object.
   Task<Result<OpenedObject>> Open(VersionRecord record, bool is_local_client, TimePoint deadline,
-                                  bool ignores_group_loss = false);
+                                  bool ignores_group_loss = false,
+                                  ReadClass read_class = ReadClass::kAwaited);
 
   // Like Open, for a client that reads a part. It names the holders, and fetches nothing, unless
   // the whole object costs less than the further requests.
@@ -61,13 +62,15 @@ class ObjectReader {
   enum class Access : uint8_t { kSharedMemory, kDownload, kSelection };
 
   Task<Result<OpenedObject>> OpenUntil(VersionRecord record, Access access, TimePoint deadline,
-                                       bool ignores_group_loss);
+                                       bool ignores_group_loss, ReadClass read_class);
   // Updates `record` and `last_error` after each attempt that fails.
   Task<Result<OpenedObject>> OpenWithRetries(VersionRecord& record, Access access,
-                                             bool ignores_group_loss, Status& last_error);
+                                             bool ignores_group_loss, ReadClass read_class,
+                                             Status& last_error);
   Task<Result<OpenedObject::Data>> OpenFromHolders(const VersionRecord& record, Access access,
-                                                   bool is_first_attempt);
-  Task<Result<OpenedObject::Data>> ReadInline(const VersionRecord& record, bool is_first_attempt);
+                                                   ReadClass read_class, bool is_first_attempt);
+  Task<Result<OpenedObject::Data>> ReadInline(const VersionRecord& record, ReadClass read_class,
+                                              bool is_first_attempt);
   Task<Result<OpenedObject::Data>> LoadIntoArena(const VersionRecord& record);
   bool IsInMemory(ObjectId object) const;
   Result<OpenedObject::Data> LocateHolders(const VersionRecord& record) const;

@@ -6,9 +6,12 @@
 
 #include "base/errors.h"
 #include "cluster/placement.h"
+#include "node/get/hedged_calls.h"
 
 namespace rostrum {
 namespace {
+
+constexpr uint64_t kMaxReplyBytes = 16 * kMaxSelectedBytes;
 
 uint64_t SumSelectedBytes(const std::vector<SelectedBytes>& results) {
   return std::transform_reduce(results.begin(), results.end(), uint64_t{0}, std::plus(),
@@ -18,12 +21,14 @@ uint64_t SumSelectedBytes(const std::vector<SelectedBytes>& results) {
 }  // namespace
 
 struct SelectionFetcher::Fetch {
-  Fetch(EventLoop& loop, std::vector<SelectionRead> all_reads, TimePoint deadline)
+  Fetch(EventLoop& loop, ClusterView& view, std::vector<SelectionRead> all_reads,
+        TimePoint deadline)
       : reads(std::move(all_reads)),
         results(reads.size()),
         missing_count(reads.size()),
         deadline(deadline),
-        request_ended(loop) {}
+        request_ended(loop),
+        calls(loop, view) {}
 
   // Returns at `time`, or once waiting cannot complete another read.
   Task<> AwaitRequests(TimePoint time) {
@@ -42,6 +47,8 @@ struct SelectionFetcher::Fetch {
   TimePoint deadline;
   std::multiset<NodeId> pending_sources;
   Notifier request_ended;
+  bool has_asked_each_first_holder = false;
+  HedgedCalls calls;
   TaskGroup requests;
 };
 
@@ -53,8 +60,10 @@ SelectionFetcher::SelectionFetcher(Rpc& rpc, ClusterView& view, Store& store,
       view_(view),
       counters_(counters),
       tunables_(tunables),
-      outbox_(loop_, view, transfer, tunables.max_outbox_bytes),
-      server_(rpc, store, leases, outbox_),
+      outbox_(loop_, view, transfer),
+      server_(rpc, view, store, leases, outbox_),
+      client_reply_bytes_(loop_, kMaxReplyBytes),
+      forwarded_reply_bytes_(loop_, kMaxReplyBytes),
       hedge_(view.settings()),
       handlers_(rpc.dispatcher()) {
   ROSTRUM_CHECK(tunables_.IsValid());
@@ -66,7 +75,7 @@ Task<std::vector<SelectedBytes>> SelectionFetcher::FetchSelections(std::vector<S
                                                                    bool may_forward) {
   std::erase_if(late_holders_, [this](const auto& entry) { return loop_.HasPassed(entry.second); });
   for (SelectionRead& read : reads) OrderHolders(read);
-  Fetch fetch(loop_, std::move(reads), deadline);
+  Fetch fetch(loop_, view_, std::move(reads), deadline);
 
   for (size_t round = 0; fetch.missing_count > 0 && !loop_.HasPassed(deadline); ++round) {
     std::map<NodeId, std::vector<size_t>> indexes_by_holder;
@@ -82,6 +91,7 @@ Task<std::vector<SelectedBytes>> SelectionFetcher::FetchSelections(std::vector<S
       hedge_time = std::max(
           hedge_time, StartRequest(holder, std::move(indexes), /*is_forwarded=*/false, fetch));
     }
+    fetch.has_asked_each_first_holder = true;
     co_await fetch.AwaitRequests(hedge_time);
     for (const NodeId holder : fetch.pending_sources) {
       late_holders_[holder] = loop_.MakeDeadline(view_.settings().failure_timeout);
@@ -89,7 +99,8 @@ Task<std::vector<SelectedBytes>> SelectionFetcher::FetchSelections(std::vector<S
   }
 
   // The failure detector does not notice that this node alone cannot reach the holders.
-  if (may_forward && fetch.missing_count > 0 && !loop_.HasPassed(deadline)) {
+  if (may_forward && !fetch.calls.was_refused() && fetch.missing_count > 0 &&
+      !loop_.HasPassed(deadline)) {
     std::vector<size_t> indexes;
     for (size_t index = 0; index < fetch.reads.size(); ++index) {
       if (fetch.IsMissing(index) && !fetch.reads[index].holders.empty()) indexes.push_back(index);
@@ -109,23 +120,42 @@ Task<std::vector<SelectedBytes>> SelectionFetcher::FetchSelections(std::vector<S
 }
 
 Task<Result<std::vector<SelectedBytes>>> SelectionFetcher::ServeClient(
-    session::ReadSelectionsRequest request, bool is_local_client) {
+    session::ReadSelectionsRequest request, bool is_local_client, ReplyLease& lease) {
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateReads(request.reads));
   const Duration timeout = std::max(request.timeout, view_.settings().GetSuspicionTimeout());
   std::vector<SelectedBytes> results =
-      co_await FetchSelections(std::move(request.reads), loop_.MakeDeadline(timeout));
+      co_await FetchWithinBudget(std::move(request.reads), loop_.MakeDeadline(timeout),
+                                 /*may_forward=*/true, client_reply_bytes_, lease);
   if (!is_local_client) counters_.sent_bytes += SumSelectedBytes(results);
   co_return results;
 }
 
-Task<Result<std::vector<SelectedBytes>>> SelectionFetcher::ServePeer(
-    ReadSelectionsRequest request) {
+Task<Result<std::vector<SelectedBytes>>> SelectionFetcher::ServePeer(ReadSelectionsRequest request,
+                                                                     ReplyLease& lease) {
   ROSTRUM_CO_RETURN_IF_ERROR(ValidateReads(request.reads));
-  auto read = request.is_forwarded
-                  ? FetchSelections(std::move(request.reads), kNoDeadline, /*may_forward=*/false)
-                  : server_.ReadSelections(std::move(request.reads));
-  std::vector<SelectedBytes> results = co_await read;
-  counters_.sent_bytes += SumSelectedBytes(results);
+  Result<std::vector<SelectedBytes>> results = Status();
+  if (request.is_forwarded) {
+    results = co_await FetchWithinBudget(std::move(request.reads), kNoDeadline,
+                                         /*may_forward=*/false, forwarded_reply_bytes_, lease);
+  } else {
+    results = co_await server_.ReadSelections(std::move(request), lease);
+  }
+  if (results.ok()) counters_.sent_bytes += SumSelectedBytes(*results);
+  co_return results;
+}
+
+Task<std::vector<SelectedBytes>> SelectionFetcher::FetchWithinBudget(
+    std::vector<SelectionRead> reads, TimePoint deadline, bool may_forward, ReadBudget& budget,
+    ReplyLease& lease) {
+  uint64_t byte_count = 0;
+  for (const SelectionRead& read : reads)
+    byte_count += read.prefers_download ? 0 : read.GetGatheredSize();
+  auto acquisition = RunWithDeadline(loop_, budget.Acquire(byte_count), deadline);
+  // Without a lease the deadline has passed, so the fetch fails at once.
+  lease = (co_await acquisition).value_or(nullptr);
+  std::vector<SelectedBytes> results =
+      co_await FetchSelections(std::move(reads), deadline, may_forward);
+  budget.ExpireLease(lease, view_.settings().failure_timeout / 4);
   co_return results;
 }
 
@@ -182,13 +212,15 @@ TimePoint SelectionFetcher::StartRequest(NodeId source, std::vector<size_t> inde
 
 Task<> SelectionFetcher::RunRequest(NodeId source, std::vector<size_t> indexes,
                                     ReadSelectionsRequest request, Fetch& fetch) {
-  constexpr int kServiceTimeFactor = 10;
   const TimePoint start_time = loop_.GetTime();
-  const TimePoint deadline = start_time + view_.settings().failure_timeout +
-                             kServiceTimeFactor * EstimateServiceTime(request.reads);
   const auto pending_source = fetch.pending_sources.insert(source);
-  Result<std::vector<SelectedBytes>> reply =
-      co_await CallSource(source, std::move(request), deadline);
+  const auto send = [&](bool is_hedge) {
+    request.is_hedge = is_hedge;
+    return CallSource(source, indexes, request, fetch);
+  };
+  auto call =
+      fetch.calls.RunCall<std::vector<SelectedBytes>>(fetch.has_asked_each_first_holder, send);
+  Result<std::vector<SelectedBytes>> reply = co_await call;
   fetch.pending_sources.erase(pending_source);
   fetch.request_ended.NotifyAll();
   if (!reply.ok() || reply->size() != indexes.size()) co_return;
@@ -207,18 +239,25 @@ Task<> SelectionFetcher::RunRequest(NodeId source, std::vector<size_t> indexes,
   }
 }
 
-Task<Result<std::vector<SelectedBytes>>> SelectionFetcher::CallSource(NodeId source,
-                                                                      ReadSelectionsRequest request,
-                                                                      TimePoint deadline) {
-  if (source == view_.local_node()) {
-    auto read = server_.ReadSelections(std::move(request.reads));
-    auto results = co_await RunWithDeadline(loop_, std::move(read), deadline);
-    if (results) co_return std::move(*results);
-    co_return Status(ErrorCode::kUnavailable, "the disk did not answer");
+Task<Result<std::vector<SelectedBytes>>> SelectionFetcher::CallSource(
+    NodeId source, std::vector<size_t>& indexes, ReadSelectionsRequest& request,
+    const Fetch& fetch) {
+  for (size_t position = indexes.size(); position-- > 0;) {
+    if (fetch.IsMissing(indexes[position])) continue;
+    indexes.erase(indexes.begin() + static_cast<ptrdiff_t>(position));
+    request.reads.erase(request.reads.begin() + static_cast<ptrdiff_t>(position));
   }
+  if (source == view_.local_node()) {
+    ReplyLease lease;  // The budget of the reply covers the bytes from here on.
+    auto read = server_.ReadSelections(request, lease);
+    co_return co_await read;
+  }
+  // The answer to a probe queues behind the earlier replies on a slow link.
+  const Duration silence_timeout =
+      view_.settings().failure_timeout + 10 * EstimateServiceTime(request.reads);
   const Future<Result<std::vector<SelectedBytes>>> reply(loop_);
   TaskGroup tasks;
-  tasks.Spawn(ResolveFuture(rpc_.Call(source, request, deadline), reply));
+  tasks.Spawn(ResolveFuture(rpc_.CallWhileRunning(source, request, silence_timeout), reply));
   tasks.Spawn(ResolveFuture(FailAtSuspicion(source), reply));
   co_await reply.Wait();
   co_return std::move(reply.GetValue());

@@ -17,8 +17,6 @@ struct SelectionTunables {
   // and a holder that becomes suspect is replaced at once.
   double min_send_bytes_per_second = 1e6;
   double min_verify_bytes_per_second = 50e6;
-  // Beyond this, gathered bytes travel in the replies instead of waiting for their download.
-  uint64_t max_outbox_bytes = 64 * kMiB;
 
   bool IsValid() const { return min_send_bytes_per_second > 0 && min_verify_bytes_per_second > 0; }
 };
@@ -37,12 +35,17 @@ class SelectionFetcher {
                                                    TimePoint deadline, bool may_forward = true);
   // Serves a client's request. `is_local_client` is false if the reply crosses the network.
   Task<Result<std::vector<SelectedBytes>>> ServeClient(session::ReadSelectionsRequest request,
-                                                       bool is_local_client);
+                                                       bool is_local_client, ReplyLease& lease);
 
  private:
   struct Fetch;
 
-  Task<Result<std::vector<SelectedBytes>>> ServePeer(ReadSelectionsRequest request);
+  Task<Result<std::vector<SelectedBytes>>> ServePeer(ReadSelectionsRequest request,
+                                                     ReplyLease& lease);
+  // FetchSelections for a reply, once `budget` has room for the bytes that are not downloaded.
+  Task<std::vector<SelectedBytes>> FetchWithinBudget(std::vector<SelectionRead> reads,
+                                                     TimePoint deadline, bool may_forward,
+                                                     ReadBudget& budget, ReplyLease& lease);
   // Puts this node first if it has a copy, omits unresponsive holders, and puts late ones last.
   void OrderHolders(SelectionRead& read) const;
   std::optional<NodeId> ChooseForwarder(const Fetch& fetch) const;
@@ -52,8 +55,10 @@ class SelectionFetcher {
                          Fetch& fetch);
   Task<> RunRequest(NodeId source, std::vector<size_t> indexes, ReadSelectionsRequest request,
                     Fetch& fetch);
-  Task<Result<std::vector<SelectedBytes>>> CallSource(NodeId source, ReadSelectionsRequest request,
-                                                      TimePoint deadline);
+  // Removes the reads that are no longer missing from `indexes` and `request`, and sends the rest.
+  Task<Result<std::vector<SelectedBytes>>> CallSource(NodeId source, std::vector<size_t>& indexes,
+                                                      ReadSelectionsRequest& request,
+                                                      const Fetch& fetch);
   Task<Result<std::vector<SelectedBytes>>> FailAtSuspicion(NodeId source);
 
   Rpc& rpc_;
@@ -63,6 +68,9 @@ class SelectionFetcher {
   const SelectionTunables tunables_;
   SelectionOutbox outbox_;
   SelectionServer server_;
+  // With one budget for both, two nodes that forward for each other could deadlock.
+  ReadBudget client_reply_bytes_;
+  ReadBudget forwarded_reply_bytes_;
   HedgeTimeout hedge_;
   std::map<NodeId, TimePoint> late_holders_;  // They are asked last until this time.
   RpcHandlers handlers_;

@@ -43,19 +43,15 @@ class SingleUseCopy final : public Copy {
 
 }  // namespace
 
-void SelectionOutbox::OfferDownload(SelectedBytes& result) {
+void SelectionOutbox::OfferDownload(SelectedBytes& result, const ReadBudget::Lease& lease) {
   constexpr size_t kMaxEntryCount = 100'000;
   const uint64_t size = result.data.size();
-  if (size == 0 || size > kMaxChunkBytes || *held_bytes_ + size > max_bytes_ ||
-      entries_.size() == kMaxEntryCount) {
-    return;
-  }
+  if (size == 0 || size > kMaxChunkBytes || entries_.size() == kMaxEntryCount) return;
   if (last_id_.counter == 0) last_id_.origin = loop_.GenerateRandom();
   ++last_id_.counter;
-  *held_bytes_ += size;
   std::shared_ptr<Bytes> data(new Bytes(std::exchange(result.data, {})),
-                              [held_bytes = held_bytes_](const Bytes* bytes) {
-                                *held_bytes -= bytes->size();
+                              [lease = lease](const Bytes* bytes) mutable {
+                                lease.reset();
                                 delete bytes;
                               });
   const auto copy = std::make_shared<SingleUseCopy>(last_id_, std::move(data), result.checksum);

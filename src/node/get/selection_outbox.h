@@ -1,11 +1,11 @@
 #pragma once
 
-#include <atomic>
 #include <deque>
 #include <memory>
 #include <optional>
 
 #include "cluster/cluster_view.h"
+#include "node/get/read_budget.h"
 #include "protocol/selection_messages.h"
 #include "transfer/bulk_transfer.h"
 
@@ -16,12 +16,12 @@ namespace rostrum {
 // `failure_timeout`.
 class SelectionOutbox {
  public:
-  SelectionOutbox(EventLoop& loop, const ClusterView& view, BulkTransfer& transfer,
-                  uint64_t max_bytes)
-      : loop_(loop), view_(view), transfer_(transfer), max_bytes_(max_bytes) {}
+  SelectionOutbox(EventLoop& loop, const ClusterView& view, BulkTransfer& transfer)
+      : loop_(loop), view_(view), transfer_(transfer) {}
 
-  // Replaces the data of `result` with its `download`, unless the outbox is full.
-  void OfferDownload(SelectedBytes& result);
+  // Replaces the data of `result` with its `download`, unless the outbox is full. It keeps `lease`
+  // for as long as the data.
+  void OfferDownload(SelectedBytes& result, const ReadBudget::Lease& lease);
 
  private:
   struct Entry {
@@ -34,10 +34,6 @@ class SelectionOutbox {
   EventLoop& loop_;
   const ClusterView& view_;
   BulkTransfer& transfer_;
-  const uint64_t max_bytes_;
-  // The transfer threads lower it when they have sent the bytes.
-  const std::shared_ptr<std::atomic<uint64_t>> held_bytes_ =
-      std::make_shared<std::atomic<uint64_t>>(0);
   ObjectId last_id_;
   std::deque<Entry> entries_;  // Oldest first.
   TaskGroup expiry_;

@@ -33,22 +33,29 @@ Task<Result<InlineBatchReader::Contents>> InlineBatchReader::ReadFromSource(
     const ReplicateBatchRequest& batch) {
   ROSTRUM_CO_RETURN_IF_ERROR(CheckBatchSize(batch.requests.size()));
   Contents contents(batch.requests.size());
-  ReadInlineBatchRequest request;
+  std::vector<ObjectId> objects;
   std::vector<size_t> indexes;
   bool has_other_source = false;
   for (size_t index = 0; index < batch.requests.size(); ++index) {
     const VersionRecord& record = batch.requests[index].record;
     if (store_.FindCopy(record.object.id)) continue;
-    request.objects.push_back(record.object.id);
+    objects.push_back(record.object.id);
     indexes.push_back(index);
     has_other_source |= record.replicas.size() > 1;
   }
   if (indexes.empty()) co_return contents;
 
   const SpaceSettings& settings = view_.settings();
-  const TimePoint deadline = rpc_.loop().MakeDeadline(
-      has_other_source ? settings.GetSuspicionTimeout() : settings.failure_timeout);
-  Result<Contents> reply = co_await rpc_.Call(batch.source, request, deadline);
+  const auto [entry, is_new] = reads_.try_emplace({batch.source, std::move(objects)}, rpc_.loop());
+  const Future<Result<Contents>> read = entry->second;
+  if (is_new) {
+    tasks_.Spawn(RunRead(
+        entry, has_other_source ? settings.GetSuspicionTimeout() : settings.failure_timeout));
+  }
+  const bool has_finished =
+      co_await read.Wait(rpc_.loop().MakeDeadline(settings.failure_timeout / 4));
+  if (!has_finished) co_return Contents();
+  Result<Contents> reply = read.GetValue();
   if (!reply.ok() && !has_other_source) co_return reply.status();
   if (!reply.ok() || reply->size() != indexes.size()) co_return contents;
   for (size_t position = 0; position < indexes.size(); ++position) {
@@ -61,12 +68,24 @@ Task<Result<InlineBatchReader::Contents>> InlineBatchReader::ReadFromSource(
   co_return contents;
 }
 
+Task<> InlineBatchReader::RunRead(ReadMap::iterator read, Duration silence_timeout) {
+  const ReadInlineBatchRequest request{read->first.second};
+  const TimePoint poll_time = rpc_.loop().MakeDeadline(view_.settings().failure_timeout / 4);
+  read->second.SetValue(
+      co_await rpc_.CallWhileRunning(read->first.first, request, silence_timeout));
+  // A slow read may have ended between two requests of the shard.
+  if (rpc_.loop().HasPassed(poll_time) && read->second.GetValue().ok())
+    co_await Sleep(rpc_.loop(), view_.settings().failure_timeout / 4);
+  reads_.erase(read);
+}
+
 Task<Result<InlineBatchReader::Contents>> InlineBatchReader::HandleReadInlineBatch(
     ReadInlineBatchRequest request) {
   ROSTRUM_CO_RETURN_IF_ERROR(CheckBatchSize(request.objects.size()));
   std::vector<Task<Result<Bytes>>> reads;
   reads.reserve(request.objects.size());
-  for (const ObjectId object : request.objects) reads.push_back(read_object_({object}));
+  for (const ObjectId object : request.objects)
+    reads.push_back(read_object_({object, ReadClass::kRepair}));
   auto all_reads = RunAll(rpc_.loop(), std::move(reads));
   std::vector<Result<Bytes>> results = co_await all_reads;
   Contents contents(results.size());

@@ -140,6 +140,7 @@ class ReplicaService final : public ReplicaHolder {
       ROSTRUM_CO_RETURN_IF_ERROR(co_await verifier_.AwaitRecovery());
     Result<InlineBatchReader::Contents> contents = co_await batch_reader_.ReadFromSource(batch);
     ROSTRUM_CO_RETURN_IF_ERROR(contents);
+    if (contents->empty()) co_return std::vector<Status>();
     std::vector<Task<Status>> replications;
     replications.reserve(batch.requests.size());
     for (size_t index = 0; index < batch.requests.size(); ++index)
@@ -262,7 +263,13 @@ class ReplicaService final : public ReplicaHolder {
     if (!copy || !copy->GetDescriptor().IsInline()) {
       co_return Status(ErrorCode::kNotFound, "the node has no complete inline copy of the object");
     }
-    Result<Bytes> data = co_await store_.ReadInlineCopy(copy);
+    if (request.read_class > ReadClass::kRepair) {
+      co_return MakeError(ErrorCode::kInvalidArgument, "read_class {} is unknown",
+                          ToInteger(request.read_class));
+    }
+    if (request.is_hedge && !copy->PinMemory() && store_.HasQueuedInlineReads(request.read_class))
+      co_return Status(ErrorCode::kBackpressure, "the node's disk has a queue of reads");
+    Result<Bytes> data = co_await store_.ReadInlineCopy(copy, request.read_class);
     if (data.ok()) inline_counters_.sent_bytes += data->size();
     co_return data;
   }

@@ -49,8 +49,9 @@ Task<Result<session::ObjectReply>> GetHandlers::GetObject(session::GetRequest re
 }
 
 Task<Result<std::vector<SelectedBytes>>> GetHandlers::ReadSelections(
-    session::ReadSelectionsRequest request) {
-  return context_.reader.fetcher().selections().ServeClient(std::move(request), context_.is_local);
+    session::ReadSelectionsRequest request, ReplyLease& lease) {
+  return context_.reader.fetcher().selections().ServeClient(std::move(request), context_.is_local,
+                                                            lease);
 }
 
 Task<Result<EmptyReply>> GetHandlers::ReportCorruption(session::ReportCorruptionRequest request) {

@@ -16,7 +16,8 @@ class GetHandlers {
 
  private:
   Task<Result<session::ObjectReply>> GetObject(session::GetRequest request);
-  Task<Result<std::vector<SelectedBytes>>> ReadSelections(session::ReadSelectionsRequest request);
+  Task<Result<std::vector<SelectedBytes>>> ReadSelections(session::ReadSelectionsRequest request,
+                                                          ReplyLease& lease);
   Task<Result<EmptyReply>> ReportCorruption(session::ReportCorruptionRequest request);
 
   Task<Result<VersionRecord>> AwaitRecord(const session::GetRequest& request,

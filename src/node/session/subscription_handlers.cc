@@ -15,7 +15,8 @@ constexpr uint64_t kPrefetchBudgetDivisor = 4;
 ObjectAccess MakeObjectAccess(SessionContext& context) {
   ObjectAccess access;
   access.open = [&context](const VersionRecord& record) {
-    return context.reader.Open(record, context.is_local, kNoDeadline, /*ignores_group_loss=*/true);
+    return context.reader.Open(record, context.is_local, kNoDeadline, /*ignores_group_loss=*/true,
+                               ReadClass::kPrefetch);
   };
   access.has_responsive_holder = [&context](const VersionRecord& record) {
     return HasResponsiveHolder(record, context.view);

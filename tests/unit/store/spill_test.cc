@@ -119,7 +119,8 @@ TEST_F(SpillTest, StoresOnDiskWhileViewsPinAllMemory) {
     EXPECT_EQ(LoadObject(object).code(), ErrorCode::kBackpressure);
     ExpectIntact({object});
     if (!object.IsInline()) continue;
-    EXPECT_EQ(*loop_.RunTask(store_->ReadInlineCopy(FindCopy(object))), MakeTestContents(object));
+    EXPECT_EQ(*loop_.RunTask(store_->ReadInlineCopy(FindCopy(object), ReadClass::kAwaited)),
+              MakeTestContents(object));
   }
 }
 
