@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "base/scope_exit.h"
 #include "node/replica/capacity_accountant.h"
+#include "node/replica/flushed_copies.h"
 #include "node/replica/inline_batch_reader.h"
 #include "node/replica/replica_dropper.h"
 #include "node/replica/replica_flusher.h"
@@ -42,6 +43,7 @@ class ReplicaService final : public ReplicaHolder {
         dropper_(rpc, view, store, claims_, offerer_),
         batch_reader_(rpc, view, store, inline_counters,
                       std::bind_front(&ReplicaService::HandleReadInline, this)),
+        flushed_copies_(rpc, view, store, claims_),
         handlers_(rpc.dispatcher()) {
     handlers_.Register(this, &ReplicaService::HandleReplicateBatch);
     handlers_.Register(this, &ReplicaService::HandleReplicateVersion);
@@ -129,8 +131,12 @@ class ReplicaService final : public ReplicaHolder {
   }
 
   Task<Result<LoadReport>> HandleReplicateVersion(ReplicateVersionRequest request) {
-    auto replication = ReplicateVersion(request, std::nullopt);
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await replication);
+    const std::vector<ReplicaId>& holders = request.record.replicas;
+    ReplicateBatchRequest batch{holders.empty() ? view_.local_node() : holders.front().node};
+    batch.requests.push_back(std::move(request));
+    auto replication = ReplicateVersions(std::move(batch), InlineBatchReader::Contents(1));
+    const std::vector<Status> statuses = co_await replication;
+    ROSTRUM_CO_RETURN_IF_ERROR(statuses.front());
     co_return store_.GetLoad();
   }
 
@@ -141,13 +147,47 @@ class ReplicaService final : public ReplicaHolder {
     Result<InlineBatchReader::Contents> contents = co_await batch_reader_.ReadFromSource(batch);
     ROSTRUM_CO_RETURN_IF_ERROR(contents);
     if (contents->empty()) co_return std::vector<Status>();
+    co_return co_await ReplicateVersions(std::move(batch), std::move(*contents));
+  }
+
+  // The copy of a flushed replica is synced too. In a drain that precedes the offer, which drops
+  // the other replica. A repair restores the protection first. The sender of a move decides by
+  // itself.
+  Task<std::vector<Status>> ReplicateVersions(ReplicateBatchRequest batch,
+                                              InlineBatchReader::Contents contents) {
+    std::vector<ObjectId> drained_objects;
+    std::vector<ObjectId> repaired_objects;
+    for (const ReplicateVersionRequest& request : batch.requests) {
+      if (request.replaces || request.durability == Durability::kDisk) continue;
+      (request.time_until_overdue ? repaired_objects : drained_objects)
+          .push_back(request.record.object.id);
+    }
+    const std::vector<ObjectId> flushed_objects =
+        co_await flushed_copies_.ListObjectsToSync(batch.source, std::move(drained_objects));
     std::vector<Task<Status>> replications;
     replications.reserve(batch.requests.size());
-    for (size_t index = 0; index < batch.requests.size(); ++index)
-      replications.push_back(
-          ReplicateVersion(batch.requests[index], std::move((*contents)[index])));
+    for (size_t index = 0; index < batch.requests.size(); ++index) {
+      ReplicateVersionRequest& request = batch.requests[index];
+      if (std::ranges::binary_search(flushed_objects, request.record.object.id))
+        request.durability = Durability::kDisk;
+      replications.push_back(ReplicateVersion(request, std::move(contents[index])));
+    }
     auto all_replications = RunAll(loop_, std::move(replications));
-    co_return co_await all_replications;
+    std::vector<Status> statuses = co_await all_replications;
+    std::erase_if(repaired_objects, [this](ObjectId object) { return !claims_.Find(object); });
+    syncs_.Spawn(SyncFlushedCopies(batch.source, std::move(repaired_objects)));
+    co_return statuses;
+  }
+
+  Task<> SyncFlushedCopies(NodeId source, std::vector<ObjectId> objects) {
+    objects = co_await flushed_copies_.ListObjectsToSync(source, std::move(objects));
+    std::vector<Task<Result<ReplicaClaim>>> syncs;
+    for (const ObjectId object : objects) {
+      const HeldReplica* replica = claims_.Find(object);
+      if (replica != nullptr && claims_.IsCurrent(*replica))
+        syncs.push_back(verifier_.ClaimCopy(replica->copy, Durability::kDisk));
+    }
+    co_await RunAll(loop_, std::move(syncs));
   }
 
   Task<Status> ReplicateVersion(const ReplicateVersionRequest& request,
@@ -323,6 +363,8 @@ class ReplicaService final : public ReplicaHolder {
   ReplicaFlusher flusher_;
   ReplicaDropper dropper_;
   InlineBatchReader batch_reader_;
+  FlushedCopyLister flushed_copies_;
+  TaskGroup syncs_;
   TaskGroup cleanups_;
   RpcHandlers handlers_;
 };

@@ -5,7 +5,7 @@
 
 #include "base/errors.h"
 #include "base/scope_exit.h"
-#include "protocol/usable_capacity.h"
+#include "node/replica/flushed_copies.h"
 
 namespace rostrum {
 namespace {
@@ -16,11 +16,6 @@ constexpr size_t kMaxMoveCount = 256;
 constexpr size_t kMaxTargetCount = 4;  // For one move.
 constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 2s;
-
-bool HasDiskForAllReplicas(const NodeEntry& node) {
-  const NodeCapacity& capacity = node.capacity;
-  return capacity.disk_bytes == GetNodeCapacityBytes(capacity.ram_bytes, capacity.disk_bytes);
-}
 
 }  // namespace
 
@@ -141,8 +136,7 @@ Duration ReplicaOverflow::GetExclusionTime() const {
 
 bool ReplicaOverflow::IsFlushed(const Copy& copy) {
   const HeldReplica* replica = claims_.Find(copy.GetDescriptor().id);
-  return replica != nullptr && (replica->claim.durability == Durability::kDisk ||
-                                (replica->is_renewed && store_.IsOnDisk(copy)));
+  return replica != nullptr && rostrum::IsFlushed(*replica, store_);
 }
 
 bool ReplicaOverflow::IsMovable(const Copy& copy) {
