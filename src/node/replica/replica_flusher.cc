@@ -13,6 +13,7 @@ namespace rostrum {
 namespace {
 
 constexpr size_t kFlushBatchSize = 4096;  // Of a request, and of a step of the loop.
+constexpr uint64_t kDiskBytesFactor = 2;  // It covers headers and partial sectors.
 
 }  // namespace
 
@@ -108,6 +109,7 @@ Task<Status> ReplicaFlusher::AttemptFlush(bool is_last_attempt) {
   }
   if (is_short) co_await answers.Wait();
   co_await SyncEntries(entries, Urgency::kUnsavedByPartner, failure);
+  if (is_short && failure.ok() && SumSharedRamBytes() > 0) co_await AwaitOtherWriters();
   co_await SyncEntries(entries, Urgency::kSecond, failure);
   if (failure.code() == ErrorCode::kBackpressure && !candidates.empty()) {
     co_await confirmed_bytes.Wait();
@@ -126,8 +128,36 @@ Task<bool> ReplicaFlusher::IsShortOfSpace() {
   const uint64_t node_count = std::ranges::count_if(map.nodes, [&](const auto& node) {
     return node.second.contact.host == local_entry->contact.host;
   });
-  // The factor covers headers and partial sectors.
-  co_return 2 * space.required_bytes* node_count > space.free_bytes;
+  co_return kDiskBytesFactor* std::max(space.required_bytes * node_count, SumSharedRamBytes()) >
+      space.free_bytes;
+}
+
+// What this node holds says nothing about the others, which may each have a full arena.
+uint64_t ReplicaFlusher::SumSharedRamBytes() const {
+  const NodeEntry* local_entry = view_.map().FindNode(view_.local_node());
+  if (local_entry == nullptr || !local_entry->capacity.HasSharedFilesystem()) return 0;
+  uint64_t byte_count = 0;
+  for (const auto& [node, entry] : view_.map().nodes) {
+    if (entry.state != NodeState::kDead && entry.capacity.HasSharedFilesystem())
+      byte_count += entry.capacity.ram_bytes;
+  }
+  return byte_count;
+}
+
+// A node that holds little finishes early, and its second replicas would take the space of other
+// nodes' first ones. Those nodes are not only its partners, so it watches the filesystem. The wait
+// is bounded, because other users write there too.
+Task<> ReplicaFlusher::AwaitOtherWriters() {
+  const TimePoint deadline = loop_.MakeDeadline(2 * view_.settings().failure_timeout);
+  for (uint64_t previous_bytes = UINT64_MAX; !loop_.HasPassed(deadline);) {
+    const FlushSpace space = co_await store_.MeasureFlushSpace();
+    if (space.required_bytes == 0 || space.free_bytes >= previous_bytes ||
+        space.free_bytes > kDiskBytesFactor * SumSharedRamBytes()) {
+      break;
+    }
+    previous_bytes = space.free_bytes;
+    co_await Sleep(loop_, 2 * view_.settings().GetSuspicionTimeout());
+  }
 }
 
 Task<std::vector<ReplicaFlusher::Entry>> ReplicaFlusher::ListEntries() {

@@ -63,6 +63,9 @@ class ReplicaFlusher {
   Task<Status> AttemptFlush(bool is_last_attempt);
   Task<> ReleaseReplicasOnceRunning();
   Task<bool> IsShortOfSpace();
+  // Returns the RAM of all nodes with --spill-dir, or 0 if this node is not one of them.
+  uint64_t SumSharedRamBytes() const;
+  Task<> AwaitOtherWriters();
   Task<std::vector<Entry>> ListEntries();
   Task<> SyncEntries(std::span<const Entry> entries, Urgency urgency, Status& failure);
   Task<Status> SyncReplica(ObjectId object, Status& failure);
