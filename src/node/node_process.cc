@@ -1,8 +1,5 @@
 #include "node/node_process.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <atomic>
 #include <chrono>
@@ -100,7 +97,7 @@ class NodeProcess {
   MemoryBudget memory_budget_;
   // The node's directory in --spill-dir, or empty.
   const std::filesystem::path shared_directory_ = GetSharedDirectory(space_, options_);
-  FileDescriptor spill_parent_;  // `shared_directory_`, or else the node's directory.
+  std::shared_ptr<SpillParent> spill_parent_;  // `shared_directory_`, or else the node's directory.
   bool has_logs_in_ram_ = false;
   std::optional<SavedLogs> saved_logs_;
   std::atomic<TimePoint> flush_retry_deadline_;
@@ -142,7 +139,7 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
   const SpaceSettings& settings = space_.settings();
   const bool is_shared = !shared_directory_.empty();
   const std::filesystem::path& spill_parent = is_shared ? shared_directory_ : directory;
-  ROSTRUM_RETURN_IF_ERROR(Assign(spill_parent_, OpenFile(spill_parent, O_RDONLY | O_DIRECTORY)));
+  ROSTRUM_RETURN_IF_ERROR(Assign(spill_parent_, SpillParent::Open(spill_parent)));
   ROSTRUM_RETURN_IF_ERROR(RaiseFeatureLevelMarker(directory));
   if (is_shared) ROSTRUM_RETURN_IF_ERROR(RaiseFeatureLevelMarker(shared_directory_));
   const NetworkOptions network_options{.local_node = MakeNodeId(options_.name),
@@ -159,7 +156,8 @@ Status NodeProcess::OpenResources(const std::filesystem::path& directory) {
   ROSTRUM_RETURN_IF_ERROR(Assign(
       memory_budget_, ComputeMemoryBudget(FindMemoryLimit(), options_.ram_bytes,
                                           options_.max_copy_count, options_.nodes_per_host)));
-  const auto log_reserve = std::make_shared<LogReserve>(spill_parent, options_.disk_bytes);
+  const auto log_reserve = std::make_shared<LogReserve>(
+      spill_parent_, options_.disk_bytes, is_shared ? directory / kRaftDirectory : "");
   const StoreOptions store_options{
       .ram_bytes = options_.ram_bytes,
       .disk_bytes = options_.disk_bytes,
@@ -198,6 +196,8 @@ Status NodeProcess::OpenConsensus(const std::filesystem::path& directory,
   if (!shared_directory_.empty()) {
     saved_logs_.emplace(directory, shared_directory_, release_reserve_file);
     ROSTRUM_RETURN_IF_ERROR(saved_logs_->Restore());
+    spill_parent_->SetStartMarker(std::string(kStartPrefix),
+                                  fmt::format("{}{}", kStartPrefix, saved_logs_->start_id()));
   }
   // With saved logs the reserve files are on the shared filesystem, for which no log write may
   // wait.
@@ -323,10 +323,7 @@ Task<> NodeProcess::SyncReplicas() {
   node_->BeginExit();
   EventLoop& loop = network_->GetRpc(Plane::kData).loop();
   const SpaceSettings& settings = space_.settings();
-  const auto is_directory_deleted = [this] {
-    struct stat attributes {};
-    return fstat(spill_parent_.get(), &attributes) == 0 && attributes.st_nlink == 0;
-  };
+  const auto is_directory_deleted = [this] { return spill_parent_->IsAbandoned(); };
   TaskGroup early_save;
   if (saved_logs_) early_save.Spawn(SaveLogsDuringFlush());
   Status status = co_await node_->SyncAllReplicas();

@@ -18,7 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kStartPrefix = "start-";
 constexpr std::string_view kArchivePrefix = "logs-";
 constexpr std::string_view kPendingArchivePrefix = "saving-";
 

@@ -13,6 +13,8 @@ namespace rostrum {
 // The subdirectories of a node's directory.
 inline constexpr std::string_view kRaftDirectory = "raft";
 inline constexpr std::string_view kSpillFileDirectory = "spill";
+// Of the file that records a start, which has the start's id after it.
+inline constexpr std::string_view kStartPrefix = "start-";
 
 // Carries a node's consensus logs, which may be in RAM, across its restarts and hosts through its
 // directory in --spill-dir. Each start has an id, which both directories record. Logs are current
@@ -30,6 +32,7 @@ class SavedLogs {
   // Puts the newest logs into the local directory, marks them as stale unless they are current, and
   // durably records this start. Call it once, before the logs are opened.
   Status Restore();
+  uint64_t start_id() const { return start_id_; }
 
   // Saves the logs of stopped members, from which the next start resumes. Fails with kBackpressure
   // if the shared filesystem is full, and with kNotFound if a directory has been deleted.

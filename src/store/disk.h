@@ -58,7 +58,8 @@ class Disk {
   // This and Read fail with kCorruption if the file does not exist.
   virtual Status CheckFileExists(SpillFileId file) = 0;
 
-  // Allocates all `size` bytes, which read as zeros. Fails with kBackpressure without space.
+  // Allocates all `size` bytes, which read as zeros. Fails with kBackpressure without space, and
+  // with kAlreadyExists if the file exists.
   virtual Status CreateFile(SpillFileId file, uint64_t size) = 0;
   // Succeeds if the file does not exist.
   virtual Status RemoveFile(SpillFileId file) = 0;

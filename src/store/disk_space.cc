@@ -157,7 +157,11 @@ SpillFileId DiskSpace::CreateFile(bool is_pack, uint64_t size) {
     return Status(ErrorCode::kBackpressure, "the filesystem of the spill files is full");
   };
   queue_.Submit({.io_class = IoClass::kMetadata, .run = create_file},
-                [this, id, creation, size, insufficient_space](const Status& status) {
+                [this, id, creation, size, insufficient_space](Status status) {
+                  if (status.code() == ErrorCode::kAlreadyExists) {
+                    foreign_files_.insert(id);
+                    status = Status(ErrorCode::kIoError, status.message());
+                  }
                   if (status.code() == ErrorCode::kBackpressure && *insufficient_space) {
                     RecordInsufficientSpace(id, **insufficient_space);
                   } else if (status.code() == ErrorCode::kBackpressure) {
@@ -206,7 +210,8 @@ Task<> DiskSpace::RemoveFile(SpillFileId id) {
   co_await file.creation.Wait();
   const DiskJob removal{.io_class = IoClass::kReclaim,
                         .run = [id](Disk& disk) { return disk.RemoveFile(id); }};
-  for (Duration delay = kRetryInterval;; delay = std::min(2 * delay, kMinLogInterval)) {
+  const bool is_foreign = foreign_files_.erase(id) > 0;
+  for (Duration delay = kRetryInterval; !is_foreign; delay = std::min(2 * delay, kMinLogInterval)) {
     const Status status = co_await queue_.Run(removal);
     if (status.ok()) break;
     RecordWriteError(status);
@@ -238,6 +243,7 @@ Task<> DiskSpace::PunchHoles() {
     dead_bytes_ -= range.length;
     if (file.dead_ranges.free_bytes() == 0) files_with_dead_ranges_.erase(id);
     co_await file.creation.Wait();  // The creation is a job of another class.
+    if (foreign_files_.contains(id)) continue;
     auto punch = queue_.Run({.io_class = IoClass::kReclaim,
                              .run = [id, range](Disk& disk) { return disk.PunchHole(id, range); }});
     const Status status = co_await punch;

@@ -165,7 +165,8 @@ class DiskSpace {
   uint64_t next_file_number_ = 1;
   uint64_t used_bytes_ = 0;
   SpillFileId open_pack_;
-  Extent open_pack_tail_;  // Empty if no pack file takes further blocks.
+  Extent open_pack_tail_;                // Empty if no pack file takes further blocks.
+  std::set<SpillFileId> foreign_files_;  // Another process has created them, so they must stay.
   std::set<SpillFileId> files_with_dead_ranges_;
   uint64_t dead_bytes_ = 0;
   size_t dead_object_count_ = 0;  // In the blocks that were released since `dead_bytes_` was 0.

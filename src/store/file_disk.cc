@@ -13,6 +13,7 @@
 #include "base/loop_step.h"
 #include "base/thread_pool.h"
 #include "store/aligned_memory.h"
+#include "store/filesystem_space.h"
 
 namespace rostrum {
 namespace {
@@ -35,16 +36,13 @@ bool SupportsDirectIo(const std::filesystem::path& directory) {
   return is_supported;
 }
 
-bool IsResourceShortage(int error) { return error == EMFILE || error == ENFILE || error == ENOMEM; }
-
 // Each operation opens its file, which costs microseconds and keeps the descriptor count bounded.
 // It does so relative to the parent directory, whose path the user may rename.
 class FileDisk final : public Disk {
  public:
-  FileDisk(const std::filesystem::path& directory, FileDescriptor parent,
-           std::shared_ptr<LogReserve> log_reserve)
+  FileDisk(const std::filesystem::path& directory, std::shared_ptr<LogReserve> log_reserve)
       : directory_(directory),
-        parent_(std::move(parent)),
+        parent_(log_reserve->parent()),
         log_reserve_(std::move(log_reserve)),
         open_flags_(SupportsDirectIo(directory) ? O_DIRECT : 0) {}
   ~FileDisk() override { thread_pool_.DiscardQueuedJobs(); }
@@ -69,7 +67,8 @@ class FileDisk final : public Disk {
   Result<uint64_t> ReadFileSize(SpillFileId file) override {
     struct stat attributes {};
     const std::string operation = "stat " + GetPath(file);
-    if (fstatat(parent_.get(), GetRelativePath(file).c_str(), &attributes, 0) == 0)
+    if (fstatat(parent_->GetDescriptor()->get(), GetRelativePath(file).c_str(), &attributes, 0) ==
+        0)
       return static_cast<uint64_t>(attributes.st_size);
     const ErrorCode code = errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIoError;
     return Status(code, MakeSystemError(operation).message());
@@ -79,7 +78,7 @@ class FileDisk final : public Disk {
 
   uint64_t ReadFilesystemId() override {
     struct stat attributes {};
-    return fstat(parent_.get(), &attributes) == 0 ? attributes.st_dev : 0;
+    return fstat(parent_->GetDescriptor()->get(), &attributes) == 0 ? attributes.st_dev : 0;
   }
 
   std::optional<WriteLimit> ReadWriteLimit() override {
@@ -87,36 +86,19 @@ class FileDisk final : public Disk {
   }
 
   Status Probe() override {
-    const std::string path = directory_ / "probe";
-    const auto make_error = [&](std::string_view operation) {
-      ErrorCode code = IsResourceShortage(errno) ? ErrorCode::kCancelled : ErrorCode::kIoError;
-      if (IsSpaceShortage(errno)) code = ErrorCode::kBackpressure;
-      return Status(code, MakeSystemError(fmt::format("{} {}", operation, path)).message());
-    };
-    const std::string relative_path = name_ + "/probe";
-    const FileDescriptor file(openat(parent_.get(), relative_path.c_str(),
-                                     O_RDWR | O_CREAT | open_flags_ | O_CLOEXEC,
-                                     S_IRUSR | S_IWUSR));
-    if (!file.IsOpen()) return make_error("create");
-    if (unlinkat(parent_.get(), relative_path.c_str(), 0) != 0 && errno != ENOENT)
-      return make_error("unlink");
-    const AlignedMemory written(kSectorBytes);
-    const AlignedMemory read_back(kSectorBytes);
-    // The pattern changes, because the filesystem may reuse the block of the previous probe.
-    std::ranges::fill(written.bytes(), static_cast<std::byte>(1 + probe_count_++ % 255));
-    if (!RunTransfer(file, [&] { return WriteAt(file, 0, written.bytes()); }).ok())
-      return make_error("write");
-    if (fdatasync(file.get()) != 0) return make_error("fdatasync");
-    const Status read_status = ReadAt(file, 0, read_back.bytes());
-    if (!read_status.ok() && read_status.code() != ErrorCode::kCorruption)
-      return make_error("read");
-    if (read_status.ok() && std::ranges::equal(written.bytes(), read_back.bytes())) return {};
-    return MakeError(ErrorCode::kCorruption, "{} does not return the bytes written to it", path);
+    Status status = ProbeFile();
+    if (status.code() == ErrorCode::kIoError) {
+      parent_->Reopen();
+    } else if (status.ok()) {
+      log_reserve_->AdjustReserveFiles();
+    }
+    return status;
   }
 
   Status CheckFileExists(SpillFileId file) override { return Open(file, O_RDONLY).status(); }
 
   Status CreateFile(SpillFileId file, uint64_t size) override {
+    ROSTRUM_RETURN_IF_ERROR(parent_->CheckOwnership());
     ROSTRUM_RETURN_IF_ERROR(log_reserve_->AllocateReserveFiles());
     return CallOnFile("allocate", file, O_WRONLY | O_CREAT | O_EXCL, [&](int descriptor) {
       const int result = fallocate(descriptor, 0, 0, static_cast<off_t>(size));
@@ -126,8 +108,10 @@ class FileDisk final : public Disk {
   }
 
   Status RemoveFile(SpillFileId file) override {
+    ROSTRUM_RETURN_IF_ERROR(parent_->CheckOwnership());
     const std::string path = GetPath(file);
-    if (unlinkat(parent_.get(), GetRelativePath(file).c_str(), 0) == 0 || errno == ENOENT)
+    if (unlinkat(parent_->GetDescriptor()->get(), GetRelativePath(file).c_str(), 0) == 0 ||
+        errno == ENOENT)
       return {};
     return MakeSystemError("unlink " + path);
   }
@@ -155,7 +139,8 @@ class FileDisk final : public Disk {
   }
 
   Result<Bytes> ReadReserveUsage() override {
-    const FileDescriptor file(openat(parent_.get(), reserve_name_.c_str(), O_RDONLY | O_CLOEXEC));
+    const FileDescriptor file(
+        openat(parent_->GetDescriptor()->get(), reserve_name_.c_str(), O_RDONLY | O_CLOEXEC));
     if (file.IsOpen()) return ReadToEnd(file, reserve_name_, kSectorBytes);
     const ErrorCode code = errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIoError;
     return Status(code, MakeSystemError("open " + reserve_name_).message());
@@ -163,7 +148,8 @@ class FileDisk final : public Disk {
 
   // Overwrites the file, which needs no space on a filesystem that has filled since the first call.
   Status WriteReserveUsage(ByteView contents) override {
-    const FileDescriptor file(openat(parent_.get(), reserve_name_.c_str(),
+    ROSTRUM_RETURN_IF_ERROR(parent_->CheckOwnership());
+    const FileDescriptor file(openat(parent_->GetDescriptor()->get(), reserve_name_.c_str(),
                                      O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
     if (!file.IsOpen()) return MakeSystemError("open " + reserve_name_);
     ROSTRUM_RETURN_IF_ERROR(WriteAt(file, 0, contents));
@@ -177,7 +163,7 @@ class FileDisk final : public Disk {
 
   Status SyncDirectory() override {
     const FileDescriptor directory(
-        openat(parent_.get(), name_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+        openat(parent_->GetDescriptor()->get(), name_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (directory.IsOpen() && fsync(directory.get()) == 0) return {};
     const ErrorCode code =
         IsResourceShortage(errno) ? ErrorCode::kUnavailable : ErrorCode::kIoError;
@@ -185,17 +171,51 @@ class FileDisk final : public Disk {
   }
 
  private:
+  Status ProbeFile() {
+    if (Status status = parent_->CheckOwnership(); !status.ok()) {
+      const bool is_shortage = status.code() == ErrorCode::kUnavailable;
+      return is_shortage ? Status(ErrorCode::kCancelled, status.message()) : status;
+    }
+    const std::string path = directory_ / "probe";
+    const auto make_error = [&](std::string_view operation) {
+      ErrorCode code = IsResourceShortage(errno) ? ErrorCode::kCancelled : ErrorCode::kIoError;
+      if (IsSpaceShortage(errno)) code = ErrorCode::kBackpressure;
+      return Status(code, MakeSystemError(fmt::format("{} {}", operation, path)).message());
+    };
+    const std::string relative_path = name_ + "/probe";
+    const FileDescriptor file(openat(parent_->GetDescriptor()->get(), relative_path.c_str(),
+                                     O_RDWR | O_CREAT | open_flags_ | O_CLOEXEC,
+                                     S_IRUSR | S_IWUSR));
+    if (!file.IsOpen()) return make_error("create");
+    if (unlinkat(parent_->GetDescriptor()->get(), relative_path.c_str(), 0) != 0 && errno != ENOENT)
+      return make_error("unlink");
+    const AlignedMemory written(kSectorBytes);
+    const AlignedMemory read_back(kSectorBytes);
+    // The pattern changes, because the filesystem may reuse the block of the previous probe.
+    std::ranges::fill(written.bytes(), static_cast<std::byte>(1 + probe_count_++ % 255));
+    if (!RunTransfer(file, [&] { return WriteAt(file, 0, written.bytes()); }).ok())
+      return make_error("write");
+    if (fdatasync(file.get()) != 0) return make_error("fdatasync");
+    const Status read_status = ReadAt(file, 0, read_back.bytes());
+    if (!read_status.ok() && read_status.code() != ErrorCode::kCorruption)
+      return make_error("read");
+    if (read_status.ok() && std::ranges::equal(written.bytes(), read_back.bytes())) return {};
+    return MakeError(ErrorCode::kCorruption, "{} does not return the bytes written to it", path);
+  }
+
   std::string GetPath(SpillFileId file) const { return directory_ / FormatFileName(file); }
   std::string GetRelativePath(SpillFileId file) const { return name_ + "/" + FormatFileName(file); }
 
   Result<FileDescriptor> Open(SpillFileId file, int flags) const {
     LoopStep::CheckMayBlock("FileDisk::Open");
+    if (flags != O_RDONLY) ROSTRUM_RETURN_IF_ERROR(parent_->CheckOwnership());
     const std::string path = GetPath(file);
-    FileDescriptor descriptor(openat(parent_.get(), GetRelativePath(file).c_str(),
+    FileDescriptor descriptor(openat(parent_->GetDescriptor()->get(), GetRelativePath(file).c_str(),
                                      flags | open_flags_ | O_CLOEXEC, S_IRUSR | S_IWUSR));
     if (descriptor.IsOpen()) return descriptor;
     ErrorCode code = IsResourceShortage(errno) ? ErrorCode::kUnavailable : ErrorCode::kIoError;
     if (IsSpaceShortage(errno)) code = ErrorCode::kBackpressure;
+    if (errno == EEXIST) code = ErrorCode::kAlreadyExists;
     if (errno == ENOENT && flags == O_RDONLY) code = ErrorCode::kCorruption;
     return Status(code, MakeSystemError("open " + path).message());
   }
@@ -221,7 +241,7 @@ class FileDisk final : public Disk {
   }
 
   const std::filesystem::path directory_;
-  const FileDescriptor parent_;
+  const std::shared_ptr<SpillParent> parent_;
   const std::string name_ = directory_.filename();
   const std::string reserve_name_ = name_ + ".reserve";
   const std::shared_ptr<LogReserve> log_reserve_;
@@ -237,10 +257,7 @@ Result<std::unique_ptr<Disk>> OpenFileDisk(const std::filesystem::path& director
                                            std::shared_ptr<LogReserve> log_reserve) {
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
   ROSTRUM_RETURN_IF_ERROR(SyncDirectory(directory / ".."));
-  Result<FileDescriptor> parent = OpenFile(directory.parent_path(), O_RDONLY | O_DIRECTORY);
-  ROSTRUM_RETURN_IF_ERROR(parent);
-  return std::unique_ptr<Disk>(
-      std::make_unique<FileDisk>(directory, std::move(*parent), std::move(log_reserve)));
+  return std::unique_ptr<Disk>(std::make_unique<FileDisk>(directory, std::move(log_reserve)));
 }
 
 }  // namespace rostrum

@@ -15,6 +15,9 @@ struct FilesystemSpace {
 };
 
 inline bool IsSpaceShortage(int error) { return error == ENOSPC || error == EDQUOT; }
+inline bool IsResourceShortage(int error) {
+  return error == EMFILE || error == ENFILE || error == ENOMEM;
+}
 
 // Returns what this process may use of the filesystem of `directory`. From Linux 5.14, that
 // includes the quotas of its user and group. It blocks.

@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/errors.h"
+#include "base/file.h"
 #include "base/scope_exit.h"
 #include "base/units.h"
 #include "store/admission.h"
@@ -42,6 +43,7 @@ class TieredStore final : public Store {
       : loop_(loop),
         may_overflow_(!options.use_local_spill_only),
         filesystem_id_(options.is_shared ? kSharedFilesystemId : disk->ReadFilesystemId()),
+        log_reserve_(options.log_reserve),
         handle_(std::make_shared<LoopHandle>(loop)),
         arena_(std::move(arena)),
         queue_(handle_, std::move(disk)),
@@ -116,7 +118,10 @@ class TieredStore final : public Store {
 
   CapacityUsage GetCapacityUsage() const override { return admission_.GetCapacityUsage(); }
 
-  void SetUsableShares(const UsableShares& shares) override { admission_.SetUsableShares(shares); }
+  void SetUsableShares(const UsableShares& shares) override {
+    admission_.SetUsableShares(shares);
+    if (log_reserve_) log_reserve_->set_filesystem_share(shares.filesystem);
+  }
 
   void ExpectSpaceDemand() override { admission_.ExpectSpaceDemand(); }
 
@@ -525,6 +530,7 @@ class TieredStore final : public Store {
   EventLoop& loop_;
   const bool may_overflow_;
   const uint64_t filesystem_id_;
+  const std::shared_ptr<LogReserve> log_reserve_;
   std::shared_ptr<LoopHandle> handle_;
   std::shared_ptr<Arena> arena_;
   DiskQueue queue_;
@@ -568,10 +574,14 @@ Result<std::unique_ptr<Store>> OpenTieredStore(EventLoop& loop, const StoreOptio
 }  // namespace
 
 Result<std::unique_ptr<Store>> Store::Open(EventLoop& loop, const StoreOptions& options) {
-  Result<std::unique_ptr<Disk>> disk = OpenFileDisk(
-      options.directory, options.log_reserve ? options.log_reserve
-                                             : std::make_shared<LogReserve>(
-                                                   options.directory / "..", options.disk_bytes));
+  std::shared_ptr<LogReserve> log_reserve = options.log_reserve;
+  if (!log_reserve) {
+    ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(options.directory));
+    const auto parent = SpillParent::Open(options.directory.parent_path());
+    ROSTRUM_RETURN_IF_ERROR(parent);
+    log_reserve = std::make_shared<LogReserve>(*parent, options.disk_bytes);
+  }
+  Result<std::unique_ptr<Disk>> disk = OpenFileDisk(options.directory, std::move(log_reserve));
   ROSTRUM_RETURN_IF_ERROR(disk);
   auto arena =
       Arena::CreateShared(options.ram_bytes, options.use_huge_pages, ChooseAllocator(options));

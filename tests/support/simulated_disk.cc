@@ -50,8 +50,8 @@ class SimulatedDisk::Handle final : public Disk {
   Status CreateFile(SpillFileId file, uint64_t size) override {
     if (disk_.conditions.fails_writes) return MakeIoError();
     if (size > GetFreeBytes()) return {ErrorCode::kBackpressure, "No space left on device"};
-    ROSTRUM_CHECK(disk_.files.emplace(file, File{Bytes(size), size}).second);
-    return {};
+    if (disk_.files.emplace(file, File{Bytes(size), size}).second) return {};
+    return {ErrorCode::kAlreadyExists, "File exists"};
   }
 
   Status RemoveFile(SpillFileId file) override {
