@@ -105,6 +105,7 @@ NodeUsage Node::GetUsage() const {
   usage.slow_paths = environment_.transfer.ListSlowPaths();
   if (usage.disk_error.empty()) usage.disk_error = holder_->DescribeReadErrors();
   usage.has_unreported_copies = holder_->HasUnreportedCopies();
+  usage.has_unscanned_files = holder_->HasUnscannedFiles();
   usage.unknown_copy_count = holder_->CountUnknownCopies();
   std::ranges::move(ListRecentShortages(), std::back_inserter(usage.limits));
   usage.cpu_time = environment_.get_cpu_time();

@@ -58,6 +58,8 @@ struct NodeUsage {
   // Of the versions that the node has passed to its subscribers, since the start of their transfer
   // to the node, or else since their event. It needs no common clock with the producer.
   DurationHistogram handoff_times;
+  // The scan of its disk has not ended, or could not read a file, however long ago that began.
+  bool has_unscanned_files = false;
 };
 
 struct NodeStatus {

@@ -152,6 +152,9 @@ struct ProbeCopiesRequest {
   // The reply also has the objects whose copy is quarantined, or may be in a file that the node
   // could not scan, however long ago that began. The node denies only the others (I20).
   bool includes_unreadable_copies = false;
+  // The reply also has the objects that only a timeout of the disk keeps the node from finding or
+  // verifying, however long ago that began.
+  bool includes_stalled_copies = false;
 };
 
 // A reader's notice that bytes from this node failed their checksum. The node verifies its copy.

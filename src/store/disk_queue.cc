@@ -137,6 +137,7 @@ void DiskQueue::FinishJob(Lane& lane, std::list<Request>::iterator request, cons
   lane.last_finish_time = loop_.GetTime();
   if (on_done) RecordLatency(lane.last_finish_time - request->submit_time);
   if (request->job.byte_count > 0) device_latency_ = lane.last_finish_time - request->start_time;
+  AdaptStallTimeout(request->job.byte_count, lane.last_finish_time - request->start_time);
   if (request->job.io_class == IoClass::kWrite) {
     pacer_.RecordWrite(request->job.byte_count, request->start_time);
   }
@@ -167,17 +168,15 @@ TimePoint DiskQueue::GetFailoverTime(IoClass io_class, TimePoint start_time,
                                      uint64_t object_size) const {
   const Duration timeout = GetFailoverTimeout(object_size);
   // Without a running job, the caller waits for something else, such as a buffer.
-  if (GetStallTime() == kNoDeadline) return loop_.MakeDeadline(timeout);
+  if (GetOldestStartTime() == kNoDeadline) return loop_.MakeDeadline(timeout);
   const Lane& lane = lanes_[ToInteger(io_class)];
   if (!lane.running.empty()) start_time = std::min(start_time, lane.running.front().start_time);
-  return std::max({start_time, lane.last_finish_time, GetStallTime() - kStallTimeout}) + timeout;
+  return std::max({start_time, lane.last_finish_time, GetOldestStartTime()}) + timeout;
 }
 
 Task<> DiskQueue::AwaitHungJob(uint64_t object_size) {
   while (true) {
-    const TimePoint stall_time = GetStallTime();
-    const TimePoint oldest_start_time =
-        stall_time == kNoDeadline ? loop_.GetTime() : stall_time - kStallTimeout;
+    const TimePoint oldest_start_time = std::min(GetOldestStartTime(), loop_.GetTime());
     const TimePoint deadline = oldest_start_time + GetFailoverTimeout(object_size);
     if (loop_.HasPassed(deadline)) co_return;
     co_await Sleep(loop_, loop_.GetTimeUntil(deadline));
@@ -185,9 +184,12 @@ Task<> DiskQueue::AwaitHungJob(uint64_t object_size) {
 }
 
 Task<> DiskQueue::DetectStalls() {
-  while (!loop_.HasPassed(GetStallTime())) {
-    if (GetStallTime() == kNoDeadline) co_return;
-    co_await Sleep(loop_, loop_.GetTimeUntil(GetStallTime()));
+  while (true) {
+    if (GetOldestStartTime() == kNoDeadline) co_return;
+    const TimePoint stall_time = GetOldestStartTime() + stall_timeout_;
+    if (loop_.HasPassed(stall_time)) break;
+    // The timeout may fall meanwhile.
+    co_await Sleep(loop_, std::min(loop_.GetTimeUntil(stall_time), kStallTimeout));
   }
   for (Lane& lane : lanes_) {
     stalled_job_count_ += lane.running.size();
@@ -197,19 +199,33 @@ Task<> DiskQueue::DetectStalls() {
   }
 }
 
-TimePoint DiskQueue::GetStallTime() const {
-  TimePoint stall_time = kNoDeadline;
+TimePoint DiskQueue::GetOldestStartTime() const {
+  TimePoint start_time = kNoDeadline;
   for (const Lane& lane : lanes_) {
-    if (lane.running.empty()) continue;
-    stall_time = std::min(stall_time, lane.running.front().start_time + kStallTimeout);
+    if (!lane.running.empty()) start_time = std::min(start_time, lane.running.front().start_time);
   }
-  return stall_time;
+  return start_time;
+}
+
+// With a fixed timeout, a disk that needs longer for the jobs in flight would fail each repetition
+// of them too. A small job says nothing about the rate: if it is late, the disk has hung.
+void DiskQueue::AdaptStallTimeout(uint64_t byte_count, Duration run_time) {
+  constexpr uint64_t kMinSampleBytes = 64 * kKiB;
+  constexpr Duration kMaxStallTimeout = std::chrono::minutes(2);
+  const Duration timeout = std::clamp(3 * run_time, kStallTimeout, kMaxStallTimeout);
+  if (byte_count >= kMinSampleBytes && timeout > kStallTimeout) {
+    stall_timeout_ = std::max(stall_timeout_, timeout);
+    stall_timeout_expiry_time_ =
+        std::max(stall_timeout_expiry_time_, loop_.MakeDeadline(timeout / 2));
+  } else if (loop_.HasPassed(stall_timeout_expiry_time_)) {
+    stall_timeout_ = kStallTimeout;
+  }
 }
 
 void DiskQueue::FailWithStall(Callback on_done) {
-  handle_->Post([on_done = std::move(on_done)] {
+  handle_->Post([on_done = std::move(on_done), timeout = stall_timeout_] {
     on_done(MakeError(ErrorCode::kUnavailable, "a disk operation has not finished after {}",
-                      FormatDuration(kStallTimeout)));
+                      FormatDuration(timeout)));
   });
 }
 

@@ -35,13 +35,14 @@ struct SpillDemand {
   TimePoint burst_end_time;  // Until then its writes would delay syncs of the consensus log.
 };
 
-// Schedules jobs on a Disk. While one job has been running for longer than kStallTimeout, every job
-// fails with kUnavailable, so that a hung disk sends readers and writers to other nodes. Each
+// Schedules jobs on a Disk. While one job has been running for longer than the stall timeout, every
+// job fails with kUnavailable, so that a hung disk sends readers and writers to other nodes. Each
 // caller has a bounded number of jobs outstanding, which bounds the queues.
 class DiskQueue {
  public:
   using Callback = std::function<void(Status)>;
 
+  // The stall timeout exceeds this only while large jobs show that the disk is slow but works.
   static constexpr Duration kStallTimeout = std::chrono::seconds(10);
 
   DiskQueue(std::shared_ptr<LoopHandle> handle, std::unique_ptr<Disk> disk);
@@ -120,13 +121,17 @@ class DiskQueue {
   Task<> ResumeWrites(Duration delay);
   void FinishJob(Lane& lane, std::list<Request>::iterator request, const Status& status);
   Task<> DetectStalls();
-  TimePoint GetStallTime() const;
+  // Returns kNoDeadline if no job is running.
+  TimePoint GetOldestStartTime() const;
+  void AdaptStallTimeout(uint64_t byte_count, Duration run_time);
   void FailWithStall(Callback on_done);
 
   std::shared_ptr<LoopHandle> handle_;
   EventLoop& loop_;
   std::array<Lane, 4> lanes_;  // Indexed by IoClass.
   size_t stalled_job_count_ = 0;
+  Duration stall_timeout_ = kStallTimeout;
+  TimePoint stall_timeout_expiry_time_;
   Duration max_latency_{};  // Of the recent jobs.
   TimePoint max_latency_expiry_time_;
   std::atomic<TimePoint> log_write_time_ = TimePoint::min();

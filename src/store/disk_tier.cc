@@ -350,7 +350,7 @@ Task<Status> DiskTier::ReadFileSize(SpillFileInfo& file) {
                       *size = disk.ReadFileSize(id);
                       return size->status();
                     }};
-  ROSTRUM_CO_RETURN_IF_ERROR(co_await queue_.Run(job));
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await RunUntilAnswered(loop_, queue_, job));
   file = {file.id, **size};
   space_.AddExistingBytes(file);
   co_return Status();

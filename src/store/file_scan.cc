@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/for_each_index.h"
 #include "base/notifier.h"
 
 namespace rostrum {
@@ -39,11 +40,7 @@ Task<FileScan> RunScan(EventLoop& loop, DiskQueue& queue, uint64_t byte_count,
                       return headers->status();
                     }};
   FileScan scan;
-  scan.status = co_await queue.Run(job);
-  while (scan.status.code() == ErrorCode::kUnavailable) {
-    co_await Sleep(loop, std::chrono::seconds(1));
-    scan.status = co_await queue.Run(job);
-  }
+  scan.status = co_await RunUntilAnswered(loop, queue, job);
   if (scan.status.ok()) scan.headers = std::move(**headers);
   co_return scan;
 }
@@ -64,20 +61,64 @@ Task<FileScan> ScanReadableSectors(EventLoop& loop, DiskQueue& queue, SpillFileI
   co_return co_await decoding;
 }
 
+// Replaces the `error` of a read by kNotFound if the file does not exist.
+Status ClassifyReadError(Disk& disk, SpillFileId file, const Status& error) {
+  if (error.ok() || disk.CheckFileExists(file).code() != ErrorCode::kCorruption) return error;
+  return {ErrorCode::kNotFound, error.message()};
+}
+
+Task<FileScan> ScanObjectFile(EventLoop& loop, DiskQueue& queue, SpillFileInfo file) {
+  const auto read_headers = [file](Disk& disk) -> Result<std::vector<BlockHeader>> {
+    Result<std::vector<BlockHeader>> headers = ReadBlockHeaders(disk, file);
+    if (headers.ok()) return headers;
+    return ClassifyReadError(disk, file.id, headers.status());
+  };
+  return RunScan(loop, queue, kSectorBytes, read_headers);
+}
+
+// Each piece is a job of its own, so that a slow disk does not seem hung, and a stall discards
+// little.
+Task<FileScan> ScanPackFile(EventLoop& loop, DiskQueue& queue, SpillFileInfo file) {
+  constexpr uint64_t kPieceBytes = kMiB;
+  constexpr size_t kMaxConcurrentPieceCount = 4;
+  const uint64_t size = std::min(AlignDown(file.size, kSectorBytes), kMaxPackFileBytes);
+  const auto contents = std::make_shared<AlignedMemory>(size);
+  const IndexedOperation read_piece = [&](size_t index) {
+    const Extent piece{index * kPieceBytes, std::min(kPieceBytes, size - index * kPieceBytes)};
+    const auto read = [id = file.id, contents, piece](Disk& disk) {
+      const MutableByteView buffer = contents->bytes().subspan(piece.offset, piece.length);
+      return ClassifyReadError(disk, id, disk.Read(id, piece.offset, buffer));
+    };
+    return RunUntilAnswered(loop, queue, {IoClass::kRead, piece.length, read});
+  };
+  const Status status = co_await RunForEachIndex(loop, DivideRoundingUp(size, kPieceBytes),
+                                                 kMaxConcurrentPieceCount, read_piece);
+  if (!status.ok()) co_return FileScan{.status = status};
+  const auto intact_offsets = std::make_shared<std::set<uint64_t>>();
+  auto decoding = RunScan(loop, queue, 0, [contents, file, intact_offsets](Disk& /*disk*/) {
+    return DecodeBlockHeaders(contents->bytes(), file, intact_offsets.get());
+  });
+  FileScan scan = co_await decoding;
+  if (scan.status.ok()) scan.intact_offsets = std::move(*intact_offsets);
+  co_return scan;
+}
+
 }  // namespace
+
+// The queue starts no job before the stalled ones have ended, so two runs never overlap.
+Task<Status> RunUntilAnswered(EventLoop& loop, DiskQueue& queue, DiskJob job) {
+  while (true) {
+    const Status status = co_await queue.Run(job);
+    if (status.code() != ErrorCode::kUnavailable) co_return status;
+    co_await Sleep(loop, std::chrono::seconds(1));
+  }
+}
 
 Task<FileScan> ScanFile(EventLoop& loop, DiskQueue& queue, SpillFileInfo file,
                         bool skips_bad_sectors) {
-  const auto intact_offsets = std::make_shared<std::set<uint64_t>>();
-  const auto read_headers = [file, intact_offsets](Disk& disk) -> Result<std::vector<BlockHeader>> {
-    Result<std::vector<BlockHeader>> headers = ReadBlockHeaders(disk, file, intact_offsets.get());
-    if (headers.ok() || disk.CheckFileExists(file.id).code() != ErrorCode::kCorruption)
-      return headers;
-    return Status(ErrorCode::kNotFound, headers.status().message());
-  };
-  auto reading = RunScan(loop, queue, file.id.is_pack ? file.size : kSectorBytes, read_headers);
+  auto reading =
+      file.id.is_pack ? ScanPackFile(loop, queue, file) : ScanObjectFile(loop, queue, file);
   FileScan scan = co_await reading;
-  if (scan.status.ok()) scan.intact_offsets = std::move(*intact_offsets);
   if (scan.status.code() != ErrorCode::kIoError || !file.id.is_pack || !skips_bad_sectors)
     co_return scan;
   FileScan partial_scan = co_await ScanReadableSectors(loop, queue, file);

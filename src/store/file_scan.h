@@ -10,9 +10,12 @@ namespace rostrum {
 
 struct FileScan {
   std::vector<BlockHeader> headers;
-  std::set<uint64_t> intact_offsets;  // See ReadBlockHeaders.
+  std::set<uint64_t> intact_offsets;  // See DecodeBlockHeaders.
   Status status;                      // After an error, the file may have further blocks.
 };
+
+// Runs `job`, which may be repeated, until the disk gives an answer other than kUnavailable.
+Task<Status> RunUntilAnswered(EventLoop& loop, DiskQueue& queue, DiskJob job);
 
 // Reads the headers of a spill file, and waits while the disk is stalled. With `skips_bad_sectors`,
 // a read error hides only the headers in the affected sectors, but a failing disk takes much

@@ -147,28 +147,26 @@ Result<BlockHeader> DecodeBlockHeader(ByteView block, SpillFileId file, uint64_t
   return header;
 }
 
-Result<std::vector<BlockHeader>> ReadBlockHeaders(Disk& disk, const SpillFileInfo& file,
-                                                  std::set<uint64_t>* intact_offsets) {
+Result<std::vector<BlockHeader>> ReadBlockHeaders(Disk& disk, const SpillFileInfo& file) {
   const Result<uint64_t> scan_size = ReadScanSize(disk, file);
   ROSTRUM_RETURN_IF_ERROR(scan_size);
   const AlignedMemory contents(*scan_size);
   ROSTRUM_RETURN_IF_ERROR(disk.Read(file.id, 0, contents.bytes()));
-  Result<std::vector<BlockHeader>> headers = DecodeBlockHeaders(contents.bytes(), file);
-  if (!headers.ok() || intact_offsets == nullptr) return headers;
-  for (const BlockHeader& header : *headers) {
-    if (HasIntactData(header, contents.bytes())) intact_offsets->insert(header.offset);
-  }
-  return headers;
+  return DecodeBlockHeaders(contents.bytes(), file);
 }
 
-Result<std::vector<BlockHeader>> DecodeBlockHeaders(ByteView contents, const SpillFileInfo& file) {
+Result<std::vector<BlockHeader>> DecodeBlockHeaders(ByteView contents, const SpillFileInfo& file,
+                                                    std::set<uint64_t>* intact_offsets) {
   std::vector<BlockHeader> headers;
   for (uint64_t offset = 0; offset < contents.size();) {
     Result<BlockHeader> header = DecodeBlockHeader(contents.subspan(offset), file.id, offset);
     if (header.code() == ErrorCode::kInvalidArgument) return header.status();
     // Holes and torn writes can precede intact blocks.
     offset += header.ok() ? BlockLayout(*header).GetLength() : kSectorBytes;
-    if (header.ok() && offset <= file.size) headers.push_back(std::move(*header));
+    if (!header.ok() || offset > file.size) continue;
+    if (intact_offsets != nullptr && HasIntactData(*header, contents))
+      intact_offsets->insert(header->offset);
+    headers.push_back(std::move(*header));
   }
   return headers;
 }

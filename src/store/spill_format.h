@@ -64,11 +64,11 @@ Result<uint64_t> DecodeHeaderSize(ByteView block);
 Result<BlockHeader> DecodeBlockHeader(ByteView block, SpillFileId file, uint64_t offset);
 
 // Returns the intact headers in `file`, in order. The blocks do not overlap, and lie within the
-// file. It blocks on `disk`. That reads all of a pack file, so it adds the offsets of the blocks
-// whose objects match their checksums to `intact_offsets`.
-Result<std::vector<BlockHeader>> ReadBlockHeaders(Disk& disk, const SpillFileInfo& file,
-                                                  std::set<uint64_t>* intact_offsets = nullptr);
-// The same for the `contents` that were read from the start of `file`.
-Result<std::vector<BlockHeader>> DecodeBlockHeaders(ByteView contents, const SpillFileInfo& file);
+// file. It blocks on `disk`, and reads all of a pack file.
+Result<std::vector<BlockHeader>> ReadBlockHeaders(Disk& disk, const SpillFileInfo& file);
+// The same for the `contents` that were read from the start of `file`. It adds the offsets of the
+// blocks whose objects match their checksums to `intact_offsets`.
+Result<std::vector<BlockHeader>> DecodeBlockHeaders(ByteView contents, const SpillFileInfo& file,
+                                                    std::set<uint64_t>* intact_offsets = nullptr);
 
 }  // namespace rostrum

@@ -118,7 +118,7 @@ Task<std::vector<ObjectId>> LossDetector::ProbeHolder(NodeId node, std::vector<O
   EventLoop& loop = context_.loop();
   const Duration timeout = context_.GetFailureTimeout() / 4;
   if (loop.HasPassed(next_probe_times_[node])) {
-    const ProbeCopiesRequest request{objects};
+    const ProbeCopiesRequest request{.objects = objects, .includes_stalled_copies = true};
     Result<std::vector<ObjectId>> reply =
         co_await ProbeNode(context_, node, request, loop.MakeDeadline(timeout));
     if (reply.ok()) co_return std::move(*reply);

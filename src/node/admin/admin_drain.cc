@@ -20,10 +20,20 @@ Task<Status> CheckDrained(AdminContext context, NodeId node) {
   ShardStatusRequest request{.epoch = context.view.map().epoch};
   const auto shards = co_await context.leaders.CallAllShards(request, deadline);
   uint64_t replica_count = 0;
+  uint64_t missing_version_count = 0;
   for (const Result<ShardStatus>& shard : shards) {
     ROSTRUM_CO_RETURN_IF_ERROR(shard);
     const auto count = shard->draining_replica_counts.find(node);
     if (count != shard->draining_replica_counts.end()) replica_count += count->second;
+    for (const auto& [name, stream] : shard->streams)
+      missing_version_count += stream.lost_count + stream.unavailable_count;
+  }
+  // The node's removal would make their loss final.
+  if (usage->usage.has_unscanned_files && missing_version_count > 0) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "{} versions have no readable replica, and may be in spill files that it "
+                        "cannot read; repair its disk, or retire those versions",
+                        missing_version_count);
   }
   if (replica_count > 0)
     co_return MakeError(ErrorCode::kUnavailable, "it holds {} replicas", replica_count);

@@ -96,6 +96,8 @@ class ReplicaService final : public ReplicaHolder {
            scrubber_.HasUncheckedFault() || dropper_.HasDeferredOffers();
   }
 
+  bool HasUnscannedFiles() const override { return !verifier_.HasScannedAllFiles(); }
+
   size_t CountUnknownCopies() const override { return offerer_.CountUnknownCopies(); }
 
   void StopClaiming() override { claims_.StopClaiming(); }
@@ -330,9 +332,13 @@ class ReplicaService final : public ReplicaHolder {
 
   Result<std::vector<ObjectId>> HandleProbeCopies(ProbeCopiesRequest request) {
     const bool is_strict = request.includes_unreadable_copies;
+    if (request.includes_stalled_copies && !verifier_.has_recovered())
+      return std::move(request.objects);
     if (is_strict ? verifier_.HasScannedAllFiles() : !verifier_.MayFindFurtherCopies()) {
       std::erase_if(request.objects, [&](ObjectId object) {
         const bool has_copy = claims_.Find(object) != nullptr || FindCompleteCopy(object);
+        if (request.includes_stalled_copies && quarantine_.HasOnlyTimedOut(object))
+          return !has_copy;
         return !has_copy || (!is_strict && quarantine_.IsPresumedLost(object));
       });
     }

@@ -45,6 +45,7 @@ class ReplicaHolder {
   virtual size_t CountUnknownCopies() const = 0;
   // True while the shards' records may omit a copy of this node, or list a damaged one as intact.
   virtual bool HasUnreportedCopies() const = 0;
+  virtual bool HasUnscannedFiles() const = 0;
 
   // Re-reads the copy of `object`. If that fails, quarantines or removes it, and tells its shard.
   virtual Task<> VerifyCopy(ObjectId object) = 0;

@@ -102,6 +102,11 @@ bool ReplicaQuarantine::IsPresumedLost(ObjectId object) const {
          loop_.HasPassed(entry.start_time + GetGracePeriod());
 }
 
+bool ReplicaQuarantine::HasOnlyTimedOut(ObjectId object) const {
+  const auto entry = entries_.find(object);
+  return entry != entries_.end() && entry->second.error == ErrorCode::kUnavailable;
+}
+
 std::string ReplicaQuarantine::DescribeErrors() const {
   if (error_count_ > 0 && !loop_.HasPassed(last_error_time_ + kErrorReportTime)) {
     return fmt::format("{} replicas have been unreadable; the last error was: {}", error_count_,

@@ -25,6 +25,8 @@ class ReplicaQuarantine {
 
   // True if the copy is corrupt, or has been unreadable for so long that readers should not wait.
   bool IsPresumedLost(ObjectId object) const;
+  // True if the last check of the copy got no answer from the disk.
+  bool HasOnlyTimedOut(ObjectId object) const;
 
   // For how long an unreadable copy may still become readable.
   Duration GetGracePeriod() const { return 8 * view_.settings().failure_timeout; }

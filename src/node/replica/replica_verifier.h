@@ -32,6 +32,7 @@ class ReplicaVerifier {
   // True while the disk is being scanned, or for a grace period if it or a spill file is
   // unreadable.
   bool MayFindFurtherCopies() const;
+  bool has_recovered() const { return has_recovered_; }  // The first scan has ended.
   bool HasScannedAllFiles() const { return has_recovered_ && !has_unreadable_files_; }
   // True until the shards have decided on the copies of earlier incarnations, and on all offers,
   // and while VerifyCopy runs.
