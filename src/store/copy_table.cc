@@ -230,6 +230,16 @@ StreamHolding CopyTable::GetCharge(const StoredCopy& copy) {
   return {replica_count * Arena::GetFootprint(copy.GetDescriptor()), replica_count};
 }
 
+void CopyTable::SetDurableStreams(std::set<std::string, std::less<>> streams) {
+  durable_streams_ = std::move(streams);
+  durable_charged_ = {};
+  for (const std::string& stream : durable_streams_) {
+    const StreamHolding holding = GetStreamHolding(stream);
+    durable_charged_.byte_count += holding.byte_count;
+    durable_charged_.copy_count += holding.copy_count;
+  }
+}
+
 void CopyTable::AddToStream(const StoredCopy& copy) {
   const std::string_view stream = GetStreamName(copy.GetDescriptor().name);
   auto entry = stream_holdings_.find(stream);
@@ -238,6 +248,10 @@ void CopyTable::AddToStream(const StoredCopy& copy) {
   for (StreamHolding* total : {&entry->second, &charged_}) {
     total->byte_count += charge.byte_count;
     total->copy_count += charge.copy_count;
+  }
+  if (IsDurable(stream)) {
+    durable_charged_.byte_count += charge.byte_count;
+    durable_charged_.copy_count += charge.copy_count;
   }
   missing_bytes_ += charge.byte_count - Arena::GetFootprint(copy.GetDescriptor());
 }
@@ -248,6 +262,10 @@ void CopyTable::SubtractFromStream(const StoredCopy& copy) {
   for (StreamHolding* total : {&entry->second, &charged_}) {
     total->byte_count -= charge.byte_count;
     total->copy_count -= charge.copy_count;
+  }
+  if (IsDurable(entry->first)) {
+    durable_charged_.byte_count -= charge.byte_count;
+    durable_charged_.copy_count -= charge.copy_count;
   }
   missing_bytes_ -= charge.byte_count - Arena::GetFootprint(copy.GetDescriptor());
   if (entry->second.copy_count == 0) stream_holdings_.erase(entry);

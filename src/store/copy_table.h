@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <random>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -78,6 +79,9 @@ class CopyTable {
   }  // The part of that which is not stored.
   static StreamHolding GetCharge(const StoredCopy& copy);
   StreamHolding GetStreamHolding(std::string_view stream) const;
+  void SetDurableStreams(std::set<std::string, std::less<>> streams);
+  bool IsDurable(std::string_view stream) const { return durable_streams_.contains(stream); }
+  const StreamHolding& durable_charged() const { return durable_charged_; }  // Of those streams.
   const auto& stream_holdings() const { return stream_holdings_; }
   size_t GetBacklogLength(std::string_view name) const;
   uint64_t incoming_bytes() const { return incoming_bytes_; }
@@ -106,6 +110,8 @@ class CopyTable {
   std::unordered_map<uint64_t, NameBacklog> backlogs_;
   boost::intrusive::list<CopyState> cache_copies_;  // By access time.
   StreamHolding charged_;
+  std::set<std::string, std::less<>> durable_streams_;
+  StreamHolding durable_charged_;
   uint64_t missing_bytes_ = 0;
   uint64_t incoming_bytes_ = 0;
   std::minstd_rand random_;

@@ -23,6 +23,7 @@ struct SpillFileInfo {
   SpillFileId id;
   uint64_t size = 0;
   bool is_size_known = true;
+  uint64_t hole_bytes = 0;  // The part of `size` that the filesystem has not allocated.
 };
 
 // What new spill files may take from the filesystem.

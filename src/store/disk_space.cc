@@ -45,8 +45,10 @@ void DiskSpace::AddExistingFiles(std::span<const SpillFileInfo> files,
 }
 
 void DiskSpace::AddExistingBytes(const SpillFileInfo& file) {
-  files_.at(file.id).allocated_bytes = file.size;
-  used_bytes_ += file.size;
+  File& entry = files_.at(file.id);
+  entry.hole_bytes = file.hole_bytes;
+  entry.allocated_bytes = file.size - file.hole_bytes;
+  used_bytes_ += entry.allocated_bytes;
   extended_capacity_ = std::max(extended_capacity_, used_bytes_);
 }
 
@@ -57,6 +59,16 @@ std::shared_ptr<DiskBlock> DiskSpace::AdoptBlock(SpillFileId id, Extent range) {
 }
 
 void DiskSpace::FinishAdoption(const SpillFileInfo& file, std::span<const Extent> ranges) {
+  // A compressing filesystem allocates less than the blocks have, and may later need all of it.
+  File& entry = files_.at(file.id);
+  uint64_t block_bytes = 0;
+  for (const Extent& range : ranges) block_bytes += range.length;
+  const uint64_t uncounted_bytes = SubtractSaturating(block_bytes, entry.allocated_bytes);
+  entry.hole_bytes -= uncounted_bytes;
+  entry.allocated_bytes += uncounted_bytes;
+  used_bytes_ += uncounted_bytes;
+  extended_capacity_ = std::max(extended_capacity_, used_bytes_);
+
   uint64_t offset = 0;
   for (const Extent& range : ranges) {
     AddDeadRange(file.id, {offset, range.offset - offset});
@@ -176,12 +188,17 @@ SpillFileId DiskSpace::CreateFile(bool is_pack, uint64_t size) {
 }
 
 std::shared_ptr<DiskBlock> DiskSpace::MakeBlock(SpillFileId id, Extent range) {
-  ++files_.at(id).block_count;
-  return {new DiskBlock{id, range}, [this, handle = handle_](const DiskBlock* block) {
-            handle->Post([this, id = block->file, range = block->range,
-                          count = block->objects.size()] { ReleaseBlock(id, range, count); });
-            delete block;
-          }};
+  File& file = files_.at(id);
+  ++file.block_count;
+  std::shared_ptr<DiskBlock> new_block{
+      new DiskBlock{id, range}, [this, handle = handle_](const DiskBlock* block) {
+        handle->Post([this, id = block->file, range = block->range, count = block->objects.size()] {
+          ReleaseBlock(id, range, count);
+        });
+        delete block;
+      }};
+  if (id.is_pack && range.length > 0) file.pack_blocks.push_back(new_block);
+  return new_block;
 }
 
 void DiskSpace::ReleaseBlock(SpillFileId id, Extent range, size_t object_count) {
@@ -247,10 +264,32 @@ Task<> DiskSpace::PunchHoles() {
     auto punch = queue_.Run({.io_class = IoClass::kReclaim,
                              .run = [id, range](Disk& disk) { return disk.PunchHole(id, range); }});
     const Status status = co_await punch;
-    if (!status.ok()) continue;  // The range is reclaimed with its file.
-    file.allocated_bytes -= range.length;
-    RecordFreedBytes(range.length);
+    const uint64_t hole_bytes = std::min(file.hole_bytes, range.length);
+    file.hole_bytes -= hole_bytes;
+    if (!status.ok()) {
+      // The range is reclaimed with its file. After a stall, the hole may still appear.
+      if (status.code() != ErrorCode::kUnavailable)
+        RecordUnpunchedBytes(id, range.length - hole_bytes);
+      continue;
+    }
+    file.allocated_bytes -= range.length - hole_bytes;
+    RecordFreedBytes(range.length - hole_bytes);
   }
+}
+
+// NFS before 4.2 cannot punch holes. The threshold bounds both the unused space and the rewrites.
+void DiskSpace::RecordUnpunchedBytes(SpillFileId id, uint64_t byte_count) {
+  File& file = files_.at(id);
+  file.unpunched_bytes += byte_count;
+  if (file.unpunched_bytes <= file.allocated_bytes / 8) return;
+  if (id == open_pack_) ClosePack();
+  for (const std::weak_ptr<DiskBlock>& block : std::exchange(file.pack_blocks, {}))
+    on_block_of_sparse_file_(block);
+}
+
+std::shared_ptr<void> DiskSpace::AllowExcess(uint64_t byte_count) {
+  allowed_excess_bytes_ += byte_count;
+  return {this, [byte_count](DiskSpace* self) { self->allowed_excess_bytes_ -= byte_count; }};
 }
 
 void DiskSpace::RecordFreedBytes(uint64_t byte_count) {
@@ -399,9 +438,9 @@ uint64_t DiskSpace::GetExpectedBytes() const {
   return is_only_stalled ? GetUnusedBytes() : GetAvailableBytes();
 }
 
-uint64_t DiskSpace::GetUnusedBytes() const {
-  return std::min({SubtractSaturating(extended_capacity_, used_bytes_), free_space_.byte_count,
-                   GetFlushableBytes()});
+uint64_t DiskSpace::GetUnusedBytes(uint64_t excess_bytes) const {
+  return std::min({SubtractSaturating(extended_capacity_ + excess_bytes, used_bytes_),
+                   free_space_.byte_count, GetFlushableBytes()});
 }
 
 uint64_t DiskSpace::GetEffectiveCapacity() const {
@@ -411,7 +450,8 @@ uint64_t DiskSpace::GetEffectiveCapacity() const {
 }
 
 uint64_t DiskSpace::GetAllocatableBytes() const {
-  if (is_capacity_enforced_ || !write_error_.ok()) return GetAvailableBytes();
+  if (!write_error_.ok() || (is_capacity_enforced_ && !disk_failure_.ok())) return 0;
+  if (is_capacity_enforced_) return GetUnusedBytes(allowed_excess_bytes_);
   return SubtractSaturating(GetFlushableBytes(), compaction_reserve_bytes_);
 }
 

@@ -76,6 +76,13 @@ class DiskSpace {
   void SetReusableBytes(uint64_t byte_count);
   // By how much the used and the available bytes exceed the capacity, after a flush.
   uint64_t GetExcessBytes() const { return extended_capacity_ - capacity_; }
+  // Until the result is destroyed, allocations may exceed the capacity by `byte_count`, so that a
+  // compaction can write a block before it frees a larger one.
+  std::shared_ptr<void> AllowExcess(uint64_t byte_count);
+  // `handler` gets the blocks of each pack file whose dead ranges only its removal can free.
+  void set_sparse_file_handler(std::function<void(std::weak_ptr<DiskBlock>)> handler) {
+    on_block_of_sparse_file_ = std::move(handler);
+  }
   // Returns once the space of the released blocks is free, or cannot be freed.
   Task<> AwaitReclamation();
   const Status& write_error() const { return write_error_; }
@@ -120,7 +127,7 @@ class DiskSpace {
   std::string DescribeError() const;
 
  private:
-  uint64_t GetUnusedBytes() const;
+  uint64_t GetUnusedBytes(uint64_t excess_bytes = 0) const;
   std::string_view GetDirectoryOption() const { return is_shared_ ? "--spill-dir" : "--data-dir"; }
   struct File {
     Future<Status> creation;
@@ -133,6 +140,11 @@ class DiskSpace {
     // Set on the disk's thread, because DiskQueue discards the result of a job that has stalled.
     std::shared_ptr<std::atomic<bool>> has_sync_error;
     bool has_failed_check = false;
+    // The holes that an existing file had at the start. They are not part of `allocated_bytes`,
+    // although `dead_ranges` has them.
+    uint64_t hole_bytes = 0;
+    uint64_t unpunched_bytes = 0;  // Dead, but the filesystem could not punch a hole.
+    std::vector<std::weak_ptr<DiskBlock>> pack_blocks;  // Until the file is to be compacted.
   };
 
   // What the free inodes can hold, in files of the average size.
@@ -147,6 +159,7 @@ class DiskSpace {
   Task<> RemoveFile(SpillFileId id);
   void StartPunchingHoles();
   Task<> PunchHoles();
+  void RecordUnpunchedBytes(SpillFileId id, uint64_t byte_count);
   void RecordFreedBytes(uint64_t byte_count);
   Task<> SyncFile(SpillFileId id, Future<Status> result);
   Task<> ProbeUntilWritable();
@@ -158,7 +171,9 @@ class DiskSpace {
   uint64_t extended_capacity_ = capacity_;  // A flush raises it, and freed bytes lower it again.
   uint64_t reusable_bytes_ = 0;
   uint64_t compaction_reserve_bytes_ = 0;
+  uint64_t allowed_excess_bytes_ = 0;
   bool is_capacity_enforced_ = true;
+  std::function<void(std::weak_ptr<DiskBlock>)> on_block_of_sparse_file_;
   std::function<void()> on_space_freed_;
 
   std::map<SpillFileId, File> files_;

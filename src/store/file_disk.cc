@@ -55,8 +55,8 @@ class FileDisk final : public Disk {
       for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
         const std::optional<SpillFileId> file = ParseFileName(entry.path().filename());
         if (!file) continue;
-        const Result<uint64_t> size = ReadFileSize(*file);
-        files.push_back({*file, size.ok() ? *size : 0, size.ok()});
+        const Result<SpillFileInfo> info = ReadFileInfo(*file);
+        files.push_back(info.ok() ? *info : SpillFileInfo{.id = *file, .is_size_known = false});
       }
     } catch (const std::filesystem::filesystem_error& error) {
       return Status(ErrorCode::kIoError, error.what());
@@ -65,13 +65,9 @@ class FileDisk final : public Disk {
   }
 
   Result<uint64_t> ReadFileSize(SpillFileId file) override {
-    struct stat attributes {};
-    const std::string operation = "stat " + GetPath(file);
-    if (fstatat(parent_->GetDescriptor()->get(), GetRelativePath(file).c_str(), &attributes, 0) ==
-        0)
-      return static_cast<uint64_t>(attributes.st_size);
-    const ErrorCode code = errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIoError;
-    return Status(code, MakeSystemError(operation).message());
+    const Result<SpillFileInfo> info = ReadFileInfo(file);
+    ROSTRUM_RETURN_IF_ERROR(info);
+    return info->size;
   }
 
   Result<FreeSpace> GetFreeSpace() override { return log_reserve_->ReadFreeSpace(); }
@@ -171,6 +167,22 @@ class FileDisk final : public Disk {
   }
 
  private:
+  Result<SpillFileInfo> ReadFileInfo(SpillFileId file) const {
+    struct stat attributes {};
+    const std::string operation = "stat " + GetPath(file);
+    if (fstatat(parent_->GetDescriptor()->get(), GetRelativePath(file).c_str(), &attributes, 0) !=
+        0) {
+      const ErrorCode code = errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIoError;
+      return Status(code, MakeSystemError(operation).message());
+    }
+    const auto size = static_cast<uint64_t>(attributes.st_size);
+    const auto allocated_bytes = static_cast<uint64_t>(attributes.st_blocks) * S_BLKSIZE;
+    return SpillFileInfo{
+        .id = file,
+        .size = size,
+        .hole_bytes = file.is_pack ? SubtractSaturating(size, allocated_bytes) : 0};
+  }
+
   Status ProbeFile() {
     if (Status status = parent_->CheckOwnership(); !status.ok()) {
       const bool is_shortage = status.code() == ErrorCode::kUnavailable;

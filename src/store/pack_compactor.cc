@@ -1,6 +1,7 @@
 #include "store/pack_compactor.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 #include <vector>
 
@@ -19,12 +20,21 @@ bool IsSparse(const DiskBlock& block) { return 2 * block.removed_bytes > block.r
 
 }  // namespace
 
+PackCompactor::PackCompactor(EventLoop& loop, Store& store, CopyTable& table, DiskSpace& space,
+                             CopyVerifier& verifier)
+    : loop_(loop), store_(store), table_(table), space_(space), verifier_(verifier) {
+  space_.set_sparse_file_handler(std::bind_front(&PackCompactor::QueueBlock, this));
+}
+
 void PackCompactor::RecordRemoval(const StoredCopy& copy) {
   const std::shared_ptr<DiskBlock> block = copy.GetDiskLocation().block;
   if (!block || block->objects.size() < 2 || IsSparse(*block)) return;
   block->removed_bytes += copy.GetDescriptor().size + GetMaxEntrySize(copy.GetDescriptor());
-  if (!IsSparse(*block)) return;
-  sparse_blocks_.emplace_back(loop_.MakeDeadline(kCompactionDelay), block);
+  if (IsSparse(*block)) QueueBlock(block);
+}
+
+void PackCompactor::QueueBlock(std::weak_ptr<DiskBlock> block) {
+  sparse_blocks_.emplace_back(loop_.MakeDeadline(kCompactionDelay), std::move(block));
   if (compaction_.GetTaskCount() == 0) compaction_.Spawn(CompactSparseBlocks());
 }
 
@@ -53,6 +63,9 @@ Task<> PackCompactor::CompactSparseBlocks() {
 
 Task<Status> PackCompactor::CompactBlock(std::shared_ptr<DiskBlock> block) {
   ROSTRUM_CO_RETURN_IF_ERROR(space_.disk_failure());
+  if (block->write_number == 0)
+    co_return Status(ErrorCode::kUnavailable, "the block is still being written");
+  std::shared_ptr<void> excess;
   if (space_.GetAvailablePackBytes() < kBatchBlockCount * block->range.length / 2) {
     // Spill writes the copies again once the block has been freed.
     const Store::CopyFilter is_movable = [](const Copy& copy) {
@@ -64,6 +77,9 @@ Task<Status> PackCompactor::CompactBlock(std::shared_ptr<DiskBlock> block) {
     const Result<uint64_t> freed_bytes =
         co_await MoveBlockToMemory(load_copy, table_, block, is_movable);
     if (!freed_bytes.ok() || *freed_bytes > 0) co_return freed_bytes.status();
+    // A flush may have filled the disk with replicas that have to stay there.
+    if (std::ranges::any_of(ListCopiesInBlock(table_, *block), &StoredCopy::is_recovered))
+      excess = space_.AllowExcess(block->range.length);
   }
   co_return co_await RewriteBlock(block);
 }

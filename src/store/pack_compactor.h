@@ -9,12 +9,11 @@
 namespace rostrum {
 
 // One live object keeps its whole block of a pack file allocated. This moves the remaining objects
-// out of the blocks that are mostly dead.
+// out of the blocks that are mostly dead, and out of the files in which no hole can be punched.
 class PackCompactor {
  public:
   PackCompactor(EventLoop& loop, Store& store, CopyTable& table, DiskSpace& space,
-                CopyVerifier& verifier)
-      : loop_(loop), store_(store), table_(table), space_(space), verifier_(verifier) {}
+                CopyVerifier& verifier);
 
   void RecordRemoval(const StoredCopy& copy);
   // Implements Store::ReclaimDiskSpace.
@@ -23,6 +22,7 @@ class PackCompactor {
  private:
   using WeakBlockList = std::vector<std::weak_ptr<DiskBlock>>;
 
+  void QueueBlock(std::weak_ptr<DiskBlock> block);
   Task<> CompactSparseBlocks();
   Task<Status> CompactBlock(std::shared_ptr<DiskBlock> block);
   // Returns the blocks that it could not rewrite.

@@ -45,7 +45,7 @@ bool ReplicaAdmission::SetSpaceDemand(SpaceDemand demand) {
   UsageFloors& floors = floors_ ? *floors_ : floors_.emplace();
   // How much a block exceeds its object depends on how many are synced together. A durable replica
   // that is not written yet would count without it.
-  const StreamHolding durable = SumDurableHoldings();
+  const StreamHolding durable = table_.durable_charged();
   if (durable.copy_count > 0 &&
       GetUnwrittenBytes() <= table_.charged().byte_count - durable.byte_count) {
     floors.block_overhead =
@@ -238,20 +238,10 @@ std::string ReplicaAdmission::CheckBytes(std::string_view stream, uint64_t size,
       FormatSize(state.free), DescribeDiskLimit());
 }
 
-StreamHolding ReplicaAdmission::SumDurableHoldings() const {
-  StreamHolding total;
-  for (const auto& [name, holding] : table_.stream_holdings()) {
-    if (!IsDurable(name)) continue;
-    total.byte_count += holding.byte_count;
-    total.copy_count += holding.copy_count;
-  }
-  return total;
-}
-
 // Other replicas can move to RAM, so a durable stream competes only with durable ones.
 ResourceState ReplicaAdmission::GetDiskState(std::string_view stream, uint64_t length,
                                              CopyPurpose purpose) const {
-  const StreamHolding durable = SumDurableHoldings();
+  const StreamHolding durable = table_.durable_charged();
   const uint64_t other_bytes =
       SubtractSaturating(table_.charged().byte_count - durable.byte_count, table_.missing_bytes());
   const uint64_t movable_bytes =
@@ -284,7 +274,7 @@ std::string ReplicaAdmission::CheckDiskBytes(std::string_view stream, uint64_t l
   }
   ResourceState state = GetDiskState(stream, length, options.purpose);
   const auto get_length = [this](std::string_view name, const StreamHolding& other) {
-    return is_durable_(name) ? EstimateDiskLength(other) : 0;
+    return IsDurable(name) ? EstimateDiskLength(other) : 0;
   };
   ResourceRequest request = MakeResourceRequest(options, length, state.stream_used);
   if (request.replaced_size)

@@ -39,7 +39,6 @@ class ReplicaAdmission {
     shares_ = shares;
     space_.set_filesystem_share(shares.filesystem);
   }
-  void set_durable_stream_filter(Store::StreamFilter filter) { is_durable_ = std::move(filter); }
   void set_retained_counts(Store::RetainedCounts counts) { retained_counts_ = std::move(counts); }
   uint64_t max_copy_count() const { return max_copy_count_; }
 
@@ -86,11 +85,10 @@ class ReplicaAdmission {
   ResourceState GetCopyCountState(std::string_view stream, CopyPurpose purpose) const;
   ResourceState GetByteState(std::string_view stream, CopyPurpose purpose) const;
   ResourceState GetDiskState(std::string_view stream, uint64_t length, CopyPurpose purpose) const;
-  StreamHolding SumDurableHoldings() const;
   // True if the UsageFloors apply.
   bool HasFloorFor(CopyPurpose purpose) const;
   bool HasUsedInitialAllowance() const;
-  bool IsDurable(std::string_view stream) const { return is_durable_ && is_durable_(stream); }
+  bool IsDurable(std::string_view stream) const { return table_.IsDurable(stream); }
 
   // See FindExceededLimit.
   std::string CheckCopyCount(std::string_view stream, const CopyOptions& options) const;
@@ -123,7 +121,6 @@ class ReplicaAdmission {
   ReserveUsageFile& reserve_;
   const uint64_t max_copy_count_;
   UsableShares shares_;
-  Store::StreamFilter is_durable_;
   Store::RetainedCounts retained_counts_;
   std::optional<Refusal> last_refusal_;
   std::optional<UsageFloors> floors_;

@@ -146,8 +146,8 @@ class TieredStore final : public Store {
     OnCapacityChanged();
   }
 
-  void SetDurableStreamFilter(StreamFilter is_durable) override {
-    admission_.set_durable_stream_filter(std::move(is_durable));
+  void SetDurableStreams(StreamSet streams) override {
+    table_.SetDurableStreams(std::move(streams));
   }
 
   void SetRetainedCounts(RetainedCounts counts) override {

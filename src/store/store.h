@@ -5,6 +5,8 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "base/event_loop.h"
@@ -113,7 +115,7 @@ struct StoreOptions {
 class Store {
  public:
   using CopyFilter = std::function<bool(const Copy&)>;
-  using StreamFilter = std::function<bool(std::string_view stream)>;
+  using StreamSet = std::set<std::string, std::less<>>;
   // Frees about that many bytes of the disk, which spill leaves until the result is destroyed.
   using DiskSpaceProvider = std::function<Task<std::shared_ptr<void>>(uint64_t byte_count)>;
   // The open streams with `keep_last` or `keep_steps`, and that value.
@@ -153,8 +155,8 @@ class Store {
   virtual bool LacksReplicas(const Copy& copy) const = 0;  // True if that count is not 0.
   // Spill leaves `byte_count` bytes of the disk free.
   virtual void SetReservedDiskBytes(uint64_t byte_count) = 0;
-  // The replicas of streams that pass `is_durable`, which may be null, need capacity on the disk.
-  virtual void SetDurableStreamFilter(StreamFilter is_durable) = 0;
+  // The replicas of `streams` need capacity on the disk.
+  virtual void SetDurableStreams(StreamSet streams) = 0;
   // Other streams leave these enough of `max_copy_count` to reach their first retirement (I19).
   virtual void SetRetainedCounts(RetainedCounts counts) = 0;
 

@@ -17,7 +17,10 @@ class SimulatedDisk::Handle final : public Disk {
 
   Result<std::vector<SpillFileInfo>> ListFiles() override {
     std::vector<SpillFileInfo> infos;
-    for (const auto& [id, file] : disk_.files) infos.push_back({id, file.contents.size()});
+    for (const auto& [id, file] : disk_.files) {
+      const uint64_t size = file.contents.size();
+      infos.push_back({.id = id, .size = size, .hole_bytes = CountHoleBytes(file)});
+    }
     return infos;
   }
 
@@ -88,11 +91,15 @@ class SimulatedDisk::Handle final : public Disk {
   }
 
   Status PunchHole(SpillFileId file, Extent range) override {
+    if (!disk_.conditions.supports_holes) return {ErrorCode::kIoError, "Operation not supported"};
     const Result<MutableByteView> sectors = FindSectors(file, range);
     ROSTRUM_RETURN_IF_ERROR(sectors);
     std::ranges::fill(*sectors, std::byte{});
-    uint64_t& allocated_bytes = disk_.files.at(file).allocated_bytes;
-    allocated_bytes = SubtractSaturating(allocated_bytes, range.length);
+    File& entry = disk_.files.at(file);
+    for (uint64_t offset = range.offset; offset < range.GetEnd(); offset += kSectorBytes) {
+      if (entry.hole_offsets.insert(offset).second)
+        entry.allocated_bytes = SubtractSaturating(entry.allocated_bytes, kSectorBytes);
+    }
     return {};
   }
 
@@ -125,6 +132,10 @@ class SimulatedDisk::Handle final : public Disk {
 
  private:
   static Status MakeIoError() { return {ErrorCode::kIoError, "Input/output error"}; }
+
+  static uint64_t CountHoleBytes(const File& file) {
+    return std::min(file.contents.size(), file.hole_offsets.size() * kSectorBytes);
+  }
 
   uint64_t GetFreeBytes() const {
     return SubtractSaturating(disk_.conditions.filesystem_bytes, disk_.GetAllocatedBytes());

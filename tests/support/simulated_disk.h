@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/event_loop.h"
@@ -27,6 +28,7 @@ class SimulatedDisk {
     uint64_t filesystem_bytes = 1024 * kGiB;
     uint64_t log_reserve_bytes = 0;         // Of the filesystem. It is only declared, not enforced.
     std::optional<WriteLimit> write_limit;  // It is only declared, not enforced.
+    bool supports_holes = true;
     bool fails_reads = false;
     bool fails_writes = false;  // Also creations and syncs.
     bool fails_syncs = false;
@@ -39,6 +41,7 @@ class SimulatedDisk {
     std::vector<uint64_t> unsynced_sector_offsets;
     bool is_name_synced = false;
     std::optional<uint64_t> unreadable_offset;  // A read that includes this byte fails.
+    std::set<uint64_t> hole_offsets;            // Of the sectors that have been punched.
   };
   using FileMap = std::map<SpillFileId, File>;
 

@@ -22,9 +22,6 @@ CapacityAccountant::CapacityAccountant(Rpc& rpc, ClusterView& view, LeaderClient
       store_(store),
       claims_(claims),
       handlers_(rpc.dispatcher()) {
-  store_.SetDurableStreamFilter([this](std::string_view stream) {
-    return view_.map().GetProtection(stream).durability == Durability::kDisk;
-  });
   map_follower_.Spawn(FollowMap());
   handlers_.Register(this, &CapacityAccountant::HandleCheckCapacity);
   handlers_.Register<MissingReplicasNotice>([this](const MissingReplicasNotice& notice) {
@@ -86,11 +83,14 @@ Task<> CapacityAccountant::FollowMap() {
     epoch = view_.map().epoch;
     store_.SetUsableShares(GetUsableShares(view_.map(), view_.local_node()));
     Store::RetainedCounts counts;
+    Store::StreamSet durable_streams;
     for (const auto& [name, stream] : view_.map().streams) {
+      if (stream.options.durability == Durability::kDisk) durable_streams.insert(name);
       const uint64_t count =
           std::max(stream.options.keep_last.value_or(0), stream.options.keep_steps.value_or(0));
       if (count > 0 && stream.state == StreamState::kOpen) counts.emplace_back(name, count);
     }
+    store_.SetDurableStreams(std::move(durable_streams));
     store_.SetRetainedCounts(std::move(counts));
   }
 }

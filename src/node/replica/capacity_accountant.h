@@ -17,7 +17,6 @@ class CapacityAccountant {
  public:
   CapacityAccountant(Rpc& rpc, ClusterView& view, LeaderClient& leaders, Store& store,
                      const ReplicaClaims& claims);
-  ~CapacityAccountant() { store_.SetDurableStreamFilter(nullptr); }
 
   CopyOptions GetCopyOptions(const ReplicateVersionRequest& request) const;
   // Call it after the shard has listed this node's replica for `request`.

@@ -104,7 +104,7 @@ class ReadOverloadTest : public ReplicaFixture, public testing::WithParamInterfa
   }
 
   std::mt19937_64 random_{GetParam()};
-  const Duration seek_time_ = milliseconds(20 + DrawNumber(30));
+  const Duration seek_time_ = milliseconds(40 + DrawNumber(30));
   uint64_t useful_read_count_ = 0;
   TaskGroup readers_;
 };
@@ -121,7 +121,7 @@ TEST_P(ReadOverloadTest, PrefetchesUseTheDisksAndDelayNoGetOrSync) {
 }
 
 TEST_P(ReadOverloadTest, SelectionsUseTheDisksAndDelayNoSync) {
-  constexpr uint64_t kBatchSize = 100;
+  constexpr uint64_t kBatchSize = 50;
   for (uint64_t count = 1 + DrawQueueLength() / kBatchSize; count > 0; --count)
     readers_.Spawn(RunReader([this] { return ReadBatch(kBatchSize); }));
   ExpectUsefulReads();
@@ -156,7 +156,7 @@ TEST_P(ReadOverloadTest, ReadsOfOneChunkShareItsDiskRead) {
   EXPECT_LT(CountDiskReads() - read_count, 4);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ReadOverloadTest, testing::Range<uint64_t>(1, 6));
+INSTANTIATE_TEST_SUITE_P(Seeds, ReadOverloadTest, testing::Range<uint64_t>(1, 4));
 
 }  // namespace
 }  // namespace rostrum

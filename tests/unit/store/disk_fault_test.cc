@@ -75,6 +75,16 @@ TEST_F(DiskFaultTest, FullFilesystemGivesBackpressureUntilThereIsSpace) {
   ExpectIntact(objects);
 }
 
+TEST_F(DiskFaultTest, FileOfAnotherProcessIsNotRemoved) {
+  const SpillFileId file{.number = 1};
+  disk_.files[file] = {.contents = Bytes(kSectorBytes), .allocated_bytes = kSectorBytes};
+  const ObjectDescriptor object = *PutObject(kMiB);
+  EXPECT_EQ(SyncObject(object).code(), ErrorCode::kIoError);
+  loop_.RunFor(seconds(5));
+  EXPECT_TRUE(SyncObject(object).ok());
+  EXPECT_TRUE(disk_.files.contains(file));
+}
+
 TEST_F(DiskFaultTest, SpillLeavesTheLogReserveOfAFilesystemThatHasShrunk) {
   for (const uint64_t size : {100 * kKiB, kMiB}) {
     disk_ = {};
@@ -506,7 +516,7 @@ TEST_F(DiskFaultTest, FullNodeAcceptsTheNextStageAfterARestartWithALowerDiskLimi
 TEST_F(DiskFaultTest, OnlyRepairExceedsTheUsableShareOfEachResource) {
   options_.max_copy_count = 100;
   RestartAndRecover();
-  store_->SetDurableStreamFilter([](std::string_view /*stream*/) { return true; });
+  store_->SetDurableStreams({"stream"});
   for (const UsableShares& shares : {UsableShares{.bytes = 0}, UsableShares{.durable_bytes = 0},
                                      UsableShares{.copy_count = 0}}) {
     store_->SetUsableShares(shares);
@@ -516,7 +526,7 @@ TEST_F(DiskFaultTest, OnlyRepairExceedsTheUsableShareOfEachResource) {
 }
 
 TEST_F(DiskFaultTest, FailedDiskRefusesDurablePutsAlthoughOtherReplicasCouldLeaveIt) {
-  store_->SetDurableStreamFilter([](std::string_view stream) { return stream == "durable"; });
+  store_->SetDurableStreams({"durable"});
   ASSERT_TRUE(SyncObject(*PutObject(kMiB, "input/0")).ok());
   disk_.conditions.fails_writes = true;
   loop_.RunFor(seconds(20));

@@ -10,7 +10,7 @@ class DurableCapacityTest : public StoreFixture {
   DurableCapacityTest() {
     options_.disk_bytes = 4 * kMiB;
     RestartStore();
-    store_->SetDurableStreamFilter([](std::string_view /*stream*/) { return true; });
+    store_->SetDurableStreams({"stream"});
     store_->SetUsableShares({.durable_bytes = ComputeUsableShare({1, 1, 1}, 1, 1)});
   }
 
