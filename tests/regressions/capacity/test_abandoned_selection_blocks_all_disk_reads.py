@@ -1,23 +1,10 @@
-"""After one abandoned read of a selection, a node never serves a spilled chunk again.
-
-Trigger: a client of a holder reads a selection of over 32 chunks, such as a plane, from a spilled
-version. It is killed or interrupted, or its call times out. From then on, neither a client nor
-repair can read any spilled version of that node, until it is restarted. `status` shows no problem,
-and still states that the space survives a failure.
-
-Cause: SelectionServer::RequestChunks (src/node/get/selection_server.cc) requests all chunks at
-once, and each callback holds the shared ChunkQueue. If SelectionServer::ReadSelections is
-cancelled, nothing takes the chunks out of that queue. They pin all 32 buffers of
-DiskTier::send_buffers_ (src/store/disk_tier.cc). The queue is freed only after the remaining
-callbacks, which wait for those buffers.
-"""
+"""A selection that is abandoned returns its buffers, so its holders still serve spilled chunks."""
 
 import subprocess
 import sys
 import time
 
 import numpy as np
-import pytest
 
 from disk_faults import build_slow_disk_library
 from harness import capture_error, make_environment, spawn_process
@@ -71,17 +58,14 @@ def check_killed_readers(cluster, selection):
     check_field_is_readable(cluster, other_nodes[0])
 
 
-@pytest.mark.xfail(strict=False)
 def test_version_survives_one_node_failure_after_killed_readers(start_cluster):
     check_node_failure_after_killed_readers(start_cluster(4, disk="2GB"), PLANE)
 
 
-@pytest.mark.xfail(strict=False)
 def test_version_is_readable_after_its_readers_are_killed(start_cluster):
     check_killed_readers(start_cluster(4, disk="2GB"), PLANE)
 
 
-@pytest.mark.xfail(strict=False)
 def test_version_is_readable_after_a_timeout(create_cluster):
     cluster = create_cluster(4, disk="2GB")
     library = build_slow_disk_library(cluster.directory)

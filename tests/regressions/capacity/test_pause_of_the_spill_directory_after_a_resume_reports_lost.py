@@ -1,17 +1,6 @@
-"""If the --spill-dir hangs while the nodes verify their copies after a resume, versions are lost.
-
-Trigger: an ordinary fault. The filesystem is frozen for longer than 8 times `failure_timeout` plus
-13 s, at a time when the nodes have not yet read all their spill files again. That takes as long as
-reading the whole space once. No node fails, and every byte is intact.
-
-Cause: ReplicaVerifier::AssessCopy (src/node/replica/replica_verifier.cc) treats a timeout as "only
-slow" only for a claim of the current incarnation. It marks a recovered copy as unreadable, and
-ReplicaQuarantine::IsPresumedLost denies that copy to the LossDetector after the grace period.
-"""
+"""No version reads as lost while --spill-dir hangs during the verification after a resume."""
 
 import time
-
-import pytest
 
 import rostrum
 from disk_faults import build_slow_disk_library
@@ -50,6 +39,5 @@ def check_reads_during_freeze(create_cluster, disk_directory, awaits_verificatio
     )
 
 
-@pytest.mark.xfail(strict=False)
 def test_freeze_during_the_verification_loses_nothing(create_cluster, disk_directory):
     check_reads_during_freeze(create_cluster, disk_directory, awaits_verification=False)

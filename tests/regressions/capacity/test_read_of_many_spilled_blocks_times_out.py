@@ -1,20 +1,9 @@
-"""`step.read` of a spilled array of many small blocks reads it 256 times, and can time out.
-
-Trigger: no fault. A version is a list of many `Block`s, as an adaptive mesh has, and is on disk.
-32,768 blocks of 8x8x8 doubles (134 MB) make the nodes read 35 to 50 GB, which can exceed the
-default timeout of 60 s. `get` returns the same version in under a second.
-
-Cause: Step::Impl::ReadArrays (src/client/steps/step.cc) makes one part for each block, and
-SelectionReader::PlanPieces (src/client/get/selection_reader.cc) shuffles the parts.
-SelectionServer::RequestChunks (src/node/get/selection_server.cc) reads and verifies a whole chunk
-for each, so a chunk with 256 blocks is read from disk 256 times. A failed part is read again.
-"""
+"""`step.read` of a spilled array of many small blocks reads each chunk from disk only a few times."""
 
 import itertools
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 import rostrum
 from harness import capture_error
@@ -47,6 +36,5 @@ def check_spilled_array_is_read_once(cluster, block_length):
     assert np.array_equal(out, field)
 
 
-@pytest.mark.xfail(strict=False)
 def test_spilled_array_of_small_blocks_is_readable(start_cluster):
     check_spilled_array_is_read_once(start_cluster(3, ram="32MB", disk="1GB"), block_length=8)

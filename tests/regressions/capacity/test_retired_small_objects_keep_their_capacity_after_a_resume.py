@@ -1,19 +1,6 @@
-"""Each resume shrinks a space: retired small objects keep their capacity, and puts are refused.
-
-Trigger: plain use, with --ram above --disk. Each job puts small objects, of which a tenth are
-retained, and ends with `down`. The next job retires the others. The third job gets backpressure at
-about half of the usable capacity, and the fourth at under 40%.
-
-Cause: PackCompactor::CompactBlock (src/store/pack_compactor.cc) does not move recovered replicas
-to RAM, and RewriteBlock needs a new block, which DiskSpace::GetAllocatableBytes refuses while the
-flush has left the files above --disk. So no sparse block is ever freed, and
-ReplicaAdmission::GetFreeBytes subtracts the whole excess from the RAM. Only a refused repair or
-restore starts the BlockMerger.
-"""
+"""Retired small objects return their capacity also if a flush has exceeded --disk."""
 
 import time
-
-import pytest
 
 import rostrum
 from storage_loads import KIB, put_batch, stop_and_resume_space, wait_until_protected
@@ -45,6 +32,5 @@ def check_capacity_of_third_job(start_cluster, disk):
     assert used_share > 0.85, f"puts stop at {used_share:.0%} of the usable capacity: {error}"
 
 
-@pytest.mark.xfail(strict=False)
 def test_space_keeps_its_capacity_if_flushes_exceed_the_disk_option(start_cluster):
     check_capacity_of_third_job(start_cluster, disk="4MiB")

@@ -1,18 +1,6 @@
-"""After `down` and `up` on a slow but working filesystem, every small version reads as lost.
-
-Trigger: a node reads its spill files at under 0.8 MB/s, or 1.6 MB/s if it scans two pack files at
-once. All nodes of a resume scan together, so that is the share of each of 1,000 nodes on a
---spill-dir that delivers 800 MB/s. Larger objects, which have their own files, are unaffected.
-
-Cause: ScanFile (src/store/file_scan.cc) reads a whole pack file of 8 MiB as one DiskJob. After
-10 s, DiskQueue::DetectStalls (src/store/disk_queue.cc) fails the job and discards its later result,
-and RunScan repeats the same job forever. The disk then counts as failed, so
-ReplicaVerifier::MayFindFurtherCopies denies the copies after the grace period.
-"""
+"""After a resume on a disk that needs over 10 s for one pack file, no version reads as lost."""
 
 import time
-
-import pytest
 
 import rostrum
 from disk_faults import build_slow_disk_library
@@ -39,7 +27,7 @@ def check_version_is_readable_after_resume(create_cluster, size):
     while True:
         try:
             return check_payload(client, infos[0], timeout=10)
-        except (rostrum.UnavailableError, rostrum.LostError) as error:
+        except rostrum.UnavailableError as error:
             assert time.monotonic() < deadline, (
                 f"{READ_SECONDS} s after the resume, a get raises {error!r}; "
                 f"status has {cluster.get_status()['versions']}"
@@ -47,6 +35,5 @@ def check_version_is_readable_after_resume(create_cluster, size):
         time.sleep(1)
 
 
-@pytest.mark.xfail(strict=False)
 def test_small_versions_are_readable_after_a_resume(create_cluster):
     check_version_is_readable_after_resume(create_cluster, size=32 * KIB)

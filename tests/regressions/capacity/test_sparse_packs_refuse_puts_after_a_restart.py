@@ -1,15 +1,4 @@
-"""After a restart on a slow disk, a node that is a third full refuses puts until its scan ends.
-
-Trigger: one small durable object in 40 outlives the others, so 20 MB of data are in sparse pack
-files with an apparent size of 200 MB, at `--disk=64MB`. The node restarts, and its disk reads
-20 MB/s. A put of 100 kB is refused with "it has 0 B free".
-
-Cause: FileDisk (src/store/file_disk.cc) gives a file's size as `st_size`, which counts against
-`--disk` until ScanFile (src/store/file_scan.cc) has read the whole file, with its holes. The slow
-disk of this test also delays the reads of holes, which a local filesystem answers at once.
-"""
-
-import pytest
+"""The holes of pack files take no capacity while a restarted node scans a slow disk."""
 
 from disk_faults import build_slow_disk_library
 from harness import capture_error
@@ -38,6 +27,5 @@ def put_after_restart(start_cluster, retired_count_per_survivor):
     return capture_error(client.put, "latest/0", PAYLOAD, timeout=4)
 
 
-@pytest.mark.xfail(strict=False)
 def test_put_succeeds_after_a_restart_with_sparse_packs(start_cluster):
     assert put_after_restart(start_cluster, retired_count_per_survivor=40) is None

@@ -1,11 +1,6 @@
-"""On a shared filesystem that cannot punch holes, a space that is 41% full refuses puts.
+"""The usable capacity can be put on a filesystem that cannot punch holes, like NFS before 4.2.
 
-Trigger: no fault. --spill-dir is on a filesystem without FALLOC_FL_PUNCH_HOLE, like NFS before 4.2
-and older Lustre. A stream with keep_last spills beside one that retains its versions, both
-with objects of 200 kB. The stand-in is a library that fails fallocate(2) for the spill files.
-
-Cause: DiskSpace::PunchHoles (src/store/disk_space.cc) ignores the error, so one live object keeps
-a whole pack file. PackCompactor rewrites only sparse blocks, and never a sparse file.
+A preloaded library fails fallocate(2) for the spill files.
 """
 
 import os
@@ -67,6 +62,5 @@ def check_puts(create_cluster, directory, can_punch_holes):
     )
 
 
-@pytest.mark.xfail(strict=False)
 def test_usable_capacity_can_be_put_without_hole_punching(create_cluster, disk_directory):
     check_puts(create_cluster, disk_directory, can_punch_holes=False)

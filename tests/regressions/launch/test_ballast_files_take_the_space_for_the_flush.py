@@ -1,16 +1,7 @@
-"""With --spill-dir, the nodes' ballast files fill the filesystem, and a stop loses versions.
-
-Trigger: no fault. 24 nodes hold 110 MB of replicas, the filesystem has 190 MB free, `status` lists
-no problem, and the job ends. At full size each node takes 256 MiB, so 2,000 take 537 GB of a quota.
-
-Cause: every node allocates a quarter of the one reserve at its first spill file, which here is in
-the flush (ChoosePreallocatedBytes in src/store/log_reserve.cc). LogReserve::ReadFreeSpace deducts
-that reserve only once, and the flush never releases ballast for a replica.
-"""
+"""The ballast files of many nodes leave a shared filesystem the space for their flush."""
 
 import os
 import shutil
-import time
 
 import pytest
 
@@ -36,10 +27,6 @@ def check_stop(create_cluster, directory, disk_size):
             (clients[index % 24].put(f"data/{index}", data), data)
             for index, data in enumerate(payloads)
         ]
-        time.sleep(4)
-        if any("flush" in problem for problem in cluster.get_usage()["problems"]):
-            return  # A warning is correct too.
-
         for node in cluster.nodes:
             node.process.terminate()
         for node in cluster.nodes:
@@ -54,11 +41,10 @@ def check_stop(create_cluster, directory, disk_size):
         )
         kill_nodes(cluster)
         assert lost_count == 0, (
-            f"`status` gave no warning, but {lost_count} of {len(versions)} versions are lost "
+            f"{lost_count} of {len(versions)} versions are lost "
             f"beside {ballast_bytes} bytes of ballast"
         )
 
 
-@pytest.mark.xfail(strict=False)
-def test_sigterm_keeps_every_version_if_status_does_not_warn(create_cluster, disk_directory):
+def test_sigterm_keeps_every_version(create_cluster, disk_directory):
     check_stop(create_cluster, disk_directory, disk_size="100MB")

@@ -1,12 +1,6 @@
-"""With --spill-dir, a flush fills the filesystem with second replicas, and loses other versions.
+"""A flush onto a shared filesystem with space for one replica of every version saves them all.
 
-Trigger: SIGTERM to ten nodes on ten hosts. The shared filesystem has space for one replica of every
-version, but not for two. The signal reaches five hosts 0.3 s later.
-
-Cause: ReplicaFlusher::IsShortOfSpace (src/node/replica/replica_flusher.cc) multiplies the node's
-bytes by the number of nodes on its host, and ignores --spill-dir. Each node therefore takes all the
-free space for its own, writes its second replicas at once, and tells its partners that it will save
-everything.
+The nodes have different host names, and the signal reaches half of them 0.3 s later.
 """
 
 import os
@@ -63,6 +57,5 @@ def check_stop(create_cluster, directory, has_one_host):
         )
 
 
-@pytest.mark.xfail(strict=False)
 def test_flush_saves_one_replica_of_every_version(create_cluster, disk_directory):
     check_stop(create_cluster, disk_directory, has_one_host=False)

@@ -1,12 +1,6 @@
-"""On a full shared filesystem without fallocate(2), a stop loses the whole space.
+"""On a full shared filesystem without fallocate(2), the ballast files make space for the logs.
 
-Trigger: other users fill the filesystem of --spill-dir, and the job ends. Every replica is already
-on that filesystem. It does not implement fallocate, like NFS before 4.2 and Lustre on ZFS
-(LU-14157). The stand-in is an ext4 without extents, on which the kernel returns EOPNOTSUPP.
-
-Cause: LogReserve::AllocateFile (src/store/log_reserve.cc) takes EOPNOTSUPP for a success, so the 16
-ballast files are empty. SavedLogs::WriteArchive frees nothing by deleting them and gives up, and
-the logs vanish with the RAM. Nothing warns that the reserve is missing.
+An ext4 without extents stands in for NFS before 4.2 and for Lustre on ZFS.
 """
 
 import contextlib
@@ -61,6 +55,5 @@ def check_resume(create_cluster, directory, *mkfs_options):
         kill_nodes(cluster)
 
 
-@pytest.mark.xfail(strict=False)
 def test_space_resumes_without_fallocate(create_cluster, disk_directory):
     check_resume(create_cluster, disk_directory, "-O", "^extent,^64bit")

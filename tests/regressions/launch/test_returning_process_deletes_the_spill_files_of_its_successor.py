@@ -1,18 +1,9 @@
-"""When a cut-off host returns, its old node process deletes the spill files of the node's new one.
+"""The old process of a host that was cut off leaves the spill files of the node's new process.
 
-Trigger: a host is cut off, and its node is started on a spare host. NFSv4 shares locks, but a
-client's locks expire with its lease (see nfs.recover_lost_locks). The stand-in is the deletion of
-the lock file, which the node's own error message advises. Then the old host is reachable again.
-
-Cause: the old process finds that its name is taken, and flushes its RAM without checking that its
-start marker is still the current one (NodeProcess::RunUntilStopped in src/node/node_process.cc).
-Its file numbers collide. O_EXCL fails, and DiskSpace::RemoveFile (src/store/disk_space.cc) then
-unlinks the file that it has not created.
+The deletion of the lock file stands in for the expiry of an NFS client's locks.
 """
 
 import time
-
-import pytest
 
 from diskless_site import NODE_OPTIONS, get_host, get_status, start_space
 from harness import wait_until
@@ -63,6 +54,5 @@ def check_versions_of_the_new_process(site, does_host_return):
     )
 
 
-@pytest.mark.xfail(strict=False)
 def test_returning_process_leaves_the_files_of_its_successor(site):
     check_versions_of_the_new_process(site, does_host_return=True)
