@@ -91,7 +91,8 @@ struct PutHeader {
   SequenceSource sequence_source;                 // Of `sequence`.
   RegenerationOptions regeneration;               // With `regenerated_object`.
   std::optional<Version> restored_version;        // See CommitRequest.
-  InputChecksums input_checksums;                 // With `lineage`.
+  InputChecksums input_checksums;                 // With `single_replica`.
+  bool single_replica = false;                    // With `lineage`. See PutOptions.
 };
 
 struct PutReply {
@@ -168,6 +169,7 @@ struct AbortPutNotice {
   static constexpr MessageType kType{Plane::kSession, "session.AbortPut"};
 
   PutId put;
+  bool has_upload_failed = false;  // The client could not send the object to the entry node.
 };
 
 struct GetRequest {

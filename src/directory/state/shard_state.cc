@@ -89,6 +89,30 @@ uint64_t GetExemptBytes(const Catalog& catalog, const ClusterMap& map,
 }  // namespace
 
 Bytes ShardState::ApplyEntry(const ShardLogEntry& entry) {
+  if (MustDeferEntry(entry)) {
+    effects_.Clear();
+    deferred_entries_.push_back(entry);
+    return {};
+  }
+  ApplyDeferredEntries(entry.rules);
+  return ApplyEntryNow(entry);
+}
+
+bool ShardState::MustDeferEntry(const ShardLogEntry& entry) const {
+  if (!deferred_entries_.empty()) return entry.rules <= ShardRules::kRelease2;
+  // Outside the reserve of HasMemoryFor, both estimates admit every request.
+  return entry.rules == ShardRules::kRelease2 && !runs_.streams().empty() &&
+         GetMemoryBytes() >= memory_budget_bytes_ - memory_budget_bytes_ / 16;
+}
+
+void ShardState::ApplyDeferredEntries(ShardRules next_rules) {
+  if (deferred_entries_.empty()) return;
+  runs_.UseRelease2Sizes(next_rules >= ShardRules::kRelease5);
+  for (const ShardLogEntry& entry : std::exchange(deferred_entries_, {})) ApplyEntryNow(entry);
+  runs_.UseRelease2Sizes(false);
+}
+
+Bytes ShardState::ApplyEntryNow(const ShardLogEntry& entry) {
   effects_.Clear();
   rules_ = entry.rules;
   // Every entry has its own time, so that a ShardClock separates earlier commits from later ones.
@@ -272,6 +296,13 @@ bool ShardState::HasMemoryFor(std::string_view name, uint64_t exempt_bytes) cons
 
 // The copy of a full shard must fit in an equal one, although its streams arrive in another order.
 bool ShardState::HasMemoryForRestore(std::string_view name) const {
+  if (is_restoring_space_) {
+    // No stage needs the reserve yet. A restore adds origins to the reclaimed names, and leaves
+    // their blocks emptier. The source may also have reclaimed the names that are idle here.
+    const uint64_t excess_bytes = catalog_.reclaimed_names().header().charged_bytes / 4 +
+                                  std::min(catalog_.idle_name_bytes(), memory_budget_bytes_ / 16);
+    return GetMemoryBytes() < memory_budget_bytes_ + memory_budget_bytes_ / 64 + excess_bytes;
+  }
   return HasMemoryFor(name) || GetMemoryBytes() < memory_budget_bytes_ - memory_budget_bytes_ / 64;
 }
 
@@ -442,6 +473,18 @@ Result<EmptyReply> ShardState::Apply(const RestoreNameRequest& request) {
         "before the import",
         request.name);
   }
+  if (request.history_page) {
+    const Result<std::optional<Bytes>> history =
+        RestoreHistoryPage(catalog_, map_, request, partial_histories_);
+    ROSTRUM_RETURN_IF_ERROR(history);
+    if (!*history) return EmptyReply{};
+    return RestoreName({request.shard, request.name, request.expected_version,
+                        request.latest_version, **history, request.call_epoch});
+  }
+  return RestoreName(request);
+}
+
+Result<EmptyReply> ShardState::RestoreName(const RestoreNameRequest& request) {
   const Result<NameId> name = RestoreNameState(catalog_, map_, request, rules_);
   ROSTRUM_RETURN_IF_ERROR(name);
   // An archive of release 0.1 has no origins, but the name's next put needs a new one.
@@ -451,6 +494,14 @@ Result<EmptyReply> ShardState::Apply(const RestoreNameRequest& request) {
     catalog_.ImportOrigins(*name, {{row.latest_version, 0}});
   }
   if (!request.history.empty()) retention_.RetireAllowedVersions(*name, {}, time_);
+  return EmptyReply{};
+}
+
+Result<EmptyReply> ShardState::Apply(const RestoreRunsRequest& request) {
+  ROSTRUM_RETURN_IF_ERROR(runs_.Apply(request));
+  if (request.collective_groups.empty()) return EmptyReply{};
+  ROSTRUM_RETURN_IF_ERROR(
+      collective_groups_.ImportGroups(request.stream, request.collective_groups));
   return EmptyReply{};
 }
 
@@ -576,6 +627,7 @@ Result<EmptyReply> ShardState::Apply(const TickCommand& command) {
       catalog_.ReclaimName(*id);
     }
   }
+  for (const std::string& stream : command.derived_streams) runs_.CompactDerivedStream(stream);
   if (command.reclaimed_name_bytes) {
     catalog_.reclaimed_names().SetChargedBytes(*command.reclaimed_name_bytes);
   }
@@ -593,6 +645,9 @@ Result<EmptyReply> ShardState::Apply(const UpdateMapCommand& command) {
     const bool releases_versions = !exempts_versions && retention_.EndExemption(stream);
     if (WasStreamDeleted(map_, command.epoch, stream, entry)) {
       runs_.DeleteStream(stream);
+      std::erase_if(partial_histories_, [&stream = stream](const auto& history) {
+        return GetStreamName(history.first) == stream;
+      });
       collective_groups_.DeleteStream(stream);
       if (catalog_.DeleteNames(stream, command.epoch)) puts_.ShareMinTimestamps();
     } else if (is_new || releases_versions ||
