@@ -50,4 +50,10 @@ UsableShares GetUsableShares(const ClusterMap& map, NodeId node);
 // `removed_node` have left. It is 0 if a node has not reported its capacity.
 uint64_t ComputeSpaceLimitBytes(const ClusterMap& map, std::optional<NodeId> removed_node);
 
+// Returns the size above which fewer than `replica_count` domains have a node that admits a put,
+// even if it is empty and every member is up. With `may_exceed_limits`, a put may take all of a
+// node. It is UINT64_MAX if a capacity is unknown, or there are too few domains.
+uint64_t ComputeMaxObjectBytes(const ClusterMap& map, uint32_t replica_count,
+                               bool may_exceed_limits);
+
 }  // namespace rostrum

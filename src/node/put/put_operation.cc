@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/units.h"
 #include "node/get/version_info.h"
 #include "node/put/put_lineage.h"
 #include "protocol/admission_messages.h"
 #include "protocol/attribute_text.h"
 #include "protocol/deletion_tag.h"
 #include "protocol/names.h"
+#include "protocol/usable_capacity.h"
 
 namespace rostrum {
 namespace {
@@ -79,10 +81,26 @@ Task<Status> PutOperation::RetryWhileRefused(Task<Status> (PutOperation::*attemp
       co_await QueryDecision();
       if (decision_ && ticket_) ticket_->MarkDecided();
       if (decision_) co_return Status();
+      ROSTRUM_CO_RETURN_IF_ERROR(CheckObjectCanFit());
       query_time = loop.MakeDeadline(kDecisionQueryInterval);
     }
     if (loop.HasPassed(deadline)) co_return failure;
   }
+}
+
+Status PutOperation::CheckObjectCanFit() const {
+  if (object_.IsInline()) return {};
+  const ClusterMap& map = services_.view.map();
+  const bool may_exceed_limits =
+      header_.restored_version || map.GetStream(header_.name).options.keep_last;
+  const uint64_t max_bytes = ComputeMaxObjectBytes(
+      map, relies_on_lineage_ ? 1 : map.GetProtection(header_.name).replica_count,
+      may_exceed_limits);
+  if (object_.size <= max_bytes) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "object size {} exceeds the {} that the nodes could take even if they were "
+                   "empty; split the object, or raise --disk or --ram",
+                   FormatSize(object_.size), FormatSize(max_bytes));
 }
 
 Task<Status> PutOperation::AttemptReservation(TimePoint deadline) {

@@ -55,6 +55,8 @@ class PutOperation {
   // Repeats `attempt` until it succeeds, fails permanently, or the put is decided.
   Task<Status> RetryWhileRefused(Task<Status> (PutOperation::*attempt)(TimePoint),
                                  TimePoint deadline);
+  // Fails with kInvalidArgument if no retirement could make room for the object.
+  Status CheckObjectCanFit() const;
   Task<Status> AttemptReservation(TimePoint deadline);
   Task<Status> AttemptCopyReservation(TimePoint deadline);
   void TakeReplicas();

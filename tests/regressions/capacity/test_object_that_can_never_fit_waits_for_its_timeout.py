@@ -1,6 +1,4 @@
-"""A put of an object that no node can ever hold waits for its whole timeout."""
-
-import time
+"""A put of an object that no node can ever hold is refused without waiting for its timeout."""
 
 import pytest
 
@@ -9,17 +7,8 @@ import rostrum
 MB = 10**6
 
 
-def measure_put(cluster, size):
-    start_time = time.monotonic()
-    try:
-        cluster.nodes[0].connect().put("mesh/0", bytes(size), timeout=15)
-        error = None
-    except rostrum.Error as caught:
-        error = caught
-    return time.monotonic() - start_time, error
-
-
-@pytest.mark.xfail(strict=False)
-def test_put_above_every_limit_returns_at_once(start_cluster):
-    seconds, error = measure_put(start_cluster(3, ram="100MB", disk="100MB"), 75 * MB)
-    assert seconds < 7, error
+def test_put_above_every_limit_is_an_invalid_argument(start_cluster):
+    client = start_cluster(3, ram="100MB", disk="100MB").connect("n0")
+    with pytest.raises(rostrum.InvalidArgumentError, match="even if they were empty"):
+        client.put("mesh/0", bytes(75 * MB), timeout=3600)
+    assert client.put("mesh/0", bytes(40 * MB)).version == 1

@@ -201,6 +201,21 @@ TEST_F(ReplicaHolderTest, RepairPromotesAnIntactCacheCopyAndReplacesACorruptOne)
   }
 }
 
+TEST_F(ReplicaHolderTest, RepairSyncsOnlyTheCopiesOfFlushedReplicas) {
+  const VersionRecord flushed_record = CommitVersion(kFirst, small_);
+  ASSERT_TRUE(loop_.RunTask(GetProcess(kFirst).holder->SyncAllReplicas()).ok());
+  RestartAfterPowerLoss(kFirst);
+  const VersionRecord later_record = CommitVersion(kFirst, large_);
+  for (const VersionRecord& record : {flushed_record, later_record}) {
+    const ReplicateVersionRequest request{.record = record, .time_until_overdue = seconds(1)};
+    ASSERT_TRUE(Call(kSecond, request).ok());
+  }
+  loop_.RunFor(seconds(1));
+  RestartAfterPowerLoss(kSecond);
+  EXPECT_NE(FindCopy(kSecond, small_), nullptr);
+  EXPECT_EQ(FindCopy(kSecond, large_), nullptr);
+}
+
 class ReplicateBatchTest : public ReplicaHolderTest {
  protected:
   static constexpr uint64_t kObjectCount = 20;
