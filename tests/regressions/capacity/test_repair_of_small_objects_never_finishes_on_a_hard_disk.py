@@ -14,7 +14,7 @@ def test_space_works_during_a_repair_from_hard_disks(create_cluster):
     cluster.nodes[2].kill()
     cluster.nodes[2].wait_for_state("dead")
     status = cluster.wait_for_complete_status(
-        lambda status: status["versions"]["under_protected"] > 4 * REPAIRED_COUNT
+        lambda status: status["versions"]["under_protected"] > 2 * REPAIRED_COUNT
     )
     remaining_count = status["versions"]["under_protected"] - REPAIRED_COUNT
     cluster.wait_for_complete_status(

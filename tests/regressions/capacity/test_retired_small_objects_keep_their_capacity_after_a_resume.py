@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 import rostrum
 from storage_loads import KIB, put_batch, stop_and_resume_space, wait_until_protected
 
@@ -32,5 +34,6 @@ def check_capacity_of_third_job(start_cluster, disk):
     assert used_share > 0.85, f"puts stop at {used_share:.0%} of the usable capacity: {error}"
 
 
+@pytest.mark.large  # PackCompactorTest has a quick version.
 def test_space_keeps_its_capacity_if_flushes_exceed_the_disk_option(start_cluster):
     check_capacity_of_third_job(start_cluster, disk="4MiB")

@@ -52,8 +52,8 @@ def remounted_space(create_cluster, disk_directory):
 def test_nodes_use_the_filesystem_again(remounted_space):
     cluster, versions = remounted_space
     client = cluster.connect()
-    client.create_stream("model", durability="disk")
-    wait_until(lambda: capture_error(client.put, "model/0", b"weights") is None)
+    payload = bytes(17_000_000)  # It exceeds the arena, so it goes straight to the filesystem.
+    wait_until(lambda: capture_error(client.put, "mesh/0", payload) is None)
     check_versions(client, versions)
     wait_until(lambda: not any(node["disk_error"] for node in cluster.get_usage()["nodes"]), 60)
 
