@@ -23,6 +23,7 @@ struct SpillFileInfo {
   SpillFileId id;
   uint64_t size = 0;
   bool is_size_known = true;
+  uint64_t hole_bytes = 0;  // The part of `size` that the filesystem has not allocated.
 };
 
 // What new spill files may take from the filesystem.
@@ -58,7 +59,8 @@ class Disk {
   // This and Read fail with kCorruption if the file does not exist.
   virtual Status CheckFileExists(SpillFileId file) = 0;
 
-  // Allocates all `size` bytes, which read as zeros. Fails with kBackpressure without space.
+  // Allocates all `size` bytes, which read as zeros. Fails with kBackpressure without space, and
+  // with kAlreadyExists if the file exists.
   virtual Status CreateFile(SpillFileId file, uint64_t size) = 0;
   // Succeeds if the file does not exist.
   virtual Status RemoveFile(SpillFileId file) = 0;

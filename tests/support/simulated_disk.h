@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/event_loop.h"
@@ -20,9 +21,14 @@ class SimulatedDisk {
     // Each job runs after a random delay in this range.
     Duration min_delay = std::chrono::microseconds(100);
     Duration max_delay = std::chrono::milliseconds(1);
+    // If either is set, the jobs share one queue, so the disk can saturate. Each then takes
+    // `seek_time` more, and the bytes that it reads or writes delay the next one.
+    Duration seek_time{};
+    uint64_t bytes_per_second = 0;
     uint64_t filesystem_bytes = 1024 * kGiB;
     uint64_t log_reserve_bytes = 0;         // Of the filesystem. It is only declared, not enforced.
     std::optional<WriteLimit> write_limit;  // It is only declared, not enforced.
+    bool supports_holes = true;
     bool fails_reads = false;
     bool fails_writes = false;  // Also creations and syncs.
     bool fails_syncs = false;
@@ -35,6 +41,7 @@ class SimulatedDisk {
     std::vector<uint64_t> unsynced_sector_offsets;
     bool is_name_synced = false;
     std::optional<uint64_t> unreadable_offset;  // A read that includes this byte fails.
+    std::set<uint64_t> hole_offsets;            // Of the sectors that have been punched.
   };
   using FileMap = std::map<SpillFileId, File>;
 
@@ -53,6 +60,7 @@ class SimulatedDisk {
   Conditions conditions;
   FileMap files;  // Clear it to wipe the disk, or assign an earlier value to roll it back.
   Bytes reserve_usage;
+  uint64_t read_count = 0;
   uint64_t write_count = 0;
   uint64_t sync_count = 0;
 
