@@ -447,6 +447,11 @@ module rostrum_c_interface
       type(c_ptr), value :: subscription
     end function
 
+    integer(c_int64_t) function rostrum_count_incomplete_steps(subscription) bind(c)
+      import
+      type(c_ptr), value :: subscription
+    end function
+
     subroutine rostrum_close_step_subscription(subscription) bind(c)
       import
       type(c_ptr), value :: subscription

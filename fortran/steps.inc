@@ -251,6 +251,12 @@
     count_retired_steps = rostrum_count_retired_steps(self%handle)
   end function
 
+  integer(int64) function count_incomplete_steps(self)
+    class(rostrum_step_subscription), intent(in) :: self
+
+    count_incomplete_steps = rostrum_count_incomplete_steps(self%handle)
+  end function
+
   subroutine close_step_subscription(self)
     class(rostrum_step_subscription), intent(inout) :: self
 

@@ -202,10 +202,12 @@ typedef struct rostrum_subscribe_options {
 
 typedef struct rostrum_run_options {
   uint64_t struct_size;
-  int64_t accept_loss; /* Skips and retires a lost step, although its holders may return. */
+  int64_t accept_loss;  /* Skips and retires a lost step, although its holders may return. */
+  int64_t previous_run; /* These two are as in BeginRunOptions, and may be ROSTRUM_NONE. */
+  int64_t max_kept_step;
 } rostrum_run_options;
 #define ROSTRUM_RUN_OPTIONS_INIT \
-  { sizeof(rostrum_run_options), 0 }
+  { sizeof(rostrum_run_options), 0, ROSTRUM_NONE, ROSTRUM_NONE }
 
 typedef struct rostrum_get_step_options {
   uint64_t struct_size;
@@ -413,7 +415,7 @@ rostrum_status rostrum_retire_all(rostrum_client* client, const char* pattern, d
  * lost step may still have it. */
 rostrum_status rostrum_begin_run(rostrum_client* client, const char* stream, int64_t name_count,
                                  double timeout, int64_t* run, int64_t* step);
-/* Like rostrum_begin_run, but `options` can accept the loss of that newer step. */
+/* Like rostrum_begin_run, but with `options`. */
 rostrum_status rostrum_begin_run_with_options(rostrum_client* client, const char* stream,
                                               int64_t name_count,
                                               const rostrum_run_options* options, double timeout,
@@ -476,6 +478,8 @@ rostrum_status rostrum_poll_step(rostrum_step_subscription* subscription, double
 int rostrum_has_step_subscription_ended(const rostrum_step_subscription* subscription);
 /* Returns the number of complete steps that were skipped, because versions of them had retired. */
 int64_t rostrum_count_retired_steps(const rostrum_step_subscription* subscription);
+/* Returns the number of a run's steps that were skipped, because they never complete. */
+int64_t rostrum_count_incomplete_steps(const rostrum_step_subscription* subscription);
 /* StepSubscription::Close, which also frees the handle. */
 void rostrum_close_step_subscription(rostrum_step_subscription* subscription);
 

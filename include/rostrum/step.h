@@ -105,6 +105,12 @@ class ROSTRUM_EXPORT Step {
   std::shared_ptr<Impl> impl_;
 };
 
+// A step that a subscription has passed without delivering it.
+struct SkippedStep {
+  int64_t step = 0;
+  bool is_incomplete = false;  // Otherwise it was complete, and versions of it have retired.
+};
+
 // Destroying its last handle and the Steps that it has returned closes it.
 class ROSTRUM_EXPORT StepSubscription {
  public:
@@ -118,6 +124,10 @@ class ROSTRUM_EXPORT StepSubscription {
   bool HasEnded() const;
   // The number of complete steps that Poll has skipped, because versions of them had retired.
   uint64_t GetRetiredCount() const;
+  // The number of a run's steps that Poll has skipped, because they never complete.
+  uint64_t GetIncompleteCount() const;
+  // The last 4,096 steps of these two counts, in the order in which Poll has skipped them.
+  std::vector<SkippedStep> ListSkippedSteps() const;
   // Hands the member's unacknowledged steps to the other members. Idempotent.
   void Close();
 

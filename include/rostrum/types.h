@@ -39,6 +39,10 @@ struct BeginRunOptions {
   LossPolicy loss_policy = LossPolicy::kFail;
   // If it is set and is not the current run, the call fails with kFenced and has no effect.
   std::optional<RunId> previous_run;
+  // For a writer that does not resume from its own output, such as the ADIOS2 engine. The run then
+  // follows the newest complete step or this one, whichever is lower, even if that step is consumed
+  // or lost. Only the higher steps retire. Below the first complete step, it is a first start.
+  std::optional<int64_t> max_kept_step;
 };
 
 // A stream's current run.

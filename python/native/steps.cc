@@ -125,6 +125,13 @@ bool PollStep(Handle<StepSubscription>& subscription, nb::list steps, nb::handle
   return has_step;
 }
 
+nb::list ListSkippedSteps(Handle<StepSubscription>& self) {
+  nb::list steps;
+  for (const auto [step, is_incomplete] : self->ListSkippedSteps())
+    steps.append(nb::make_tuple(step, is_incomplete ? "incomplete" : "retired"));
+  return steps;
+}
+
 void CloseStepSubscription(Handle<StepSubscription>& subscription) {
   const GilRelease release;
   subscription->Close();
@@ -149,6 +156,9 @@ void BindSteps(nb::module_& module) {
       .def("poll", PollStep, any, any)
       .def("has_ended", [](SubscriptionHandle& self) { return self->HasEnded(); })
       .def("get_retired_count", [](SubscriptionHandle& self) { return self->GetRetiredCount(); })
+      .def("get_incomplete_count",
+           [](SubscriptionHandle& self) { return self->GetIncompleteCount(); })
+      .def("list_skipped_steps", ListSkippedSteps)
       .def("close", CloseStepSubscription);
 }
 

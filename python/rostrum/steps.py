@@ -199,6 +199,16 @@ class StepSubscription:
         """The number of complete steps that were skipped, because versions of them had retired."""
         return self._native.get_retired_count()
 
+    @property
+    def incomplete_count(self) -> int:
+        """The number of a run's steps that were skipped, because they never complete."""
+        return self._native.get_incomplete_count()
+
+    @property
+    def skipped_steps(self) -> list[tuple[int, str]]:
+        """The last 4,096 skipped steps, each with the reason "retired" or "incomplete"."""
+        return self._native.list_skipped_steps()
+
     def poll(self, timeout: float | None = DEFAULT_TIMEOUT) -> Step | None:
         """Return the next step, or None after `timeout` seconds or at the end."""
         received = self._received_steps

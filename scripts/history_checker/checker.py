@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from history_checker.backlog_checks import BacklogChecker
+from history_checker.conservation_checks import ConservationChecker
 from history_checker.creation_checks import check_refused_creations
 from history_checker.listing_checks import (
     can_have_lost_step,
@@ -102,6 +103,7 @@ def _find_violations(records: list[Record], options: CheckOptions) -> Iterator[V
         stream_histories = _build_name_histories(calls, options)
         yield from _check_stream(calls, stream_histories, loss_checker, tolerance_ns)
         yield from check_refused_creations(calls, tolerance_ns)
+        yield from ConservationChecker(calls, tolerance_ns).check_retirements()
         unexplained_searches = (
             call
             for call in calls

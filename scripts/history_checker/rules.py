@@ -20,6 +20,7 @@ class Rule(enum.Enum):
     UNEXPECTED_EVENT = "P3: a subscription received an event that it must exclude"
     EARLY_END = "P3: a subscription ended before its stream was closed or deleted"
     EARLY_RETIREMENT = "P4: a version retired before its retention allowed it"
+    UNCONSUMED_RETIREMENT = "P4: a step retired without an acknowledgement, a report or a rollback"
     RETIREMENT_UNDONE = "A read that began after a version's retirement returned it"
     LATE_RETIREMENT = "A read returned a version that keep_last had excluded before the call"
     DELETION_UNDONE = "A put is visible both before and after the deletion of its stream"
@@ -51,6 +52,7 @@ RULES_FOR_COMPLETE_HISTORIES = frozenset(
         Rule.GROUP_GAP,
         Rule.EARLY_END,
         Rule.EARLY_RETIREMENT,
+        Rule.UNCONSUMED_RETIREMENT,
         Rule.WRONG_LISTING,
         Rule.WRONG_BACKLOG,
         Rule.WRONG_PART,

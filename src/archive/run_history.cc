@@ -66,7 +66,7 @@ std::optional<RunHistory> MergeRuns(std::span<const StreamRuns> shards) {
     history.incomplete_steps.insert(shard.incomplete_steps.begin(), shard.incomplete_steps.end());
     // A shard that lags by one revision still counts the steps that it has decided.
     for (const auto& [step, count] : shard.pending_steps) {
-      if (step > newest.record.newest_complete_step) {
+      if (step > newest.record.newest_complete_step || newest.record.IsStepUndecided(step)) {
         history.pending_steps[step] += count;
       } else if (!std::ranges::binary_search(newest.record.completed_steps, step)) {
         history.incomplete_steps.insert(step);

@@ -311,10 +311,12 @@ rostrum_status rostrum_begin_run_with_options(rostrum_client* client, const char
   return RunCall([&] {
     REQUIRE(run);
     REQUIRE(step);
-    const bool accepts_loss = CompleteOptions(options, ROSTRUM_RUN_OPTIONS_INIT).accept_loss != 0;
+    const rostrum_run_options given = CompleteOptions(options, ROSTRUM_RUN_OPTIONS_INIT);
     const Run begun = Unwrap(REQUIRE(client)->BeginRun(
         REQUIRE(stream), NarrowInteger<uint64_t>("name_count", name_count),
-        BeginRunOptions{accepts_loss ? LossPolicy::kAccept : LossPolicy::kFail},
+        BeginRunOptions{given.accept_loss != 0 ? LossPolicy::kAccept : LossPolicy::kFail,
+                        ToOptional<RunId>("options.previous_run", given.previous_run),
+                        ToOptional<int64_t>("options.max_kept_step", given.max_kept_step)},
         ToCallOptions(timeout)));
     *run = begun.id;
     *step = begun.step.value_or(ROSTRUM_NONE);

@@ -157,6 +157,11 @@ int64_t rostrum_count_retired_steps(const rostrum_step_subscription* subscriptio
   return value == nullptr ? 0 : static_cast<int64_t>(value->GetRetiredCount());
 }
 
+int64_t rostrum_count_incomplete_steps(const rostrum_step_subscription* subscription) {
+  const auto value = FindHandle(subscription);
+  return value == nullptr ? 0 : static_cast<int64_t>(value->GetIncompleteCount());
+}
+
 void rostrum_close_step_subscription(rostrum_step_subscription* subscription) {
   if (const auto value = RemoveHandle(subscription)) RunCall([&] { value->Close(); });
 }

@@ -25,7 +25,8 @@ Result<Run> ReplaceRun(Client::Impl& impl, std::string_view stream, uint64_t nam
   BeginRunRequest request{.stream = std::string(stream),
                           .name_count = name_count,
                           .token = client::GenerateRandomId(),
-                          .loss_policy = options.loss_policy};
+                          .loss_policy = options.loss_policy,
+                          .max_kept_step = options.max_kept_step};
   client::CallContext context(call);
   while (true) {
     const Result<RunState> state = impl.Call(session::GetRunRequest{request.stream}, context);

@@ -37,6 +37,8 @@ struct NameStatePage {
   std::map<std::string, VersionSet> incomplete_versions;
   // By name: the last number of each range that a recovery skipped. It stands for the whole range.
   std::map<std::string, VersionSet> last_skipped_versions;
+  // By name: those of `incomplete_versions` that are not lost, and are below a complete step.
+  std::map<std::string, VersionSet> discardable_versions;
 };
 
 // A linearizable read of one shard's next matching names after `start_after`.

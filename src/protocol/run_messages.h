@@ -49,6 +49,7 @@ struct BeginRunRequest {
   Epoch call_epoch{};
   uint64_t refusal_count = 0;
   LossPolicy loss_policy = LossPolicy::kFail;
+  std::optional<int64_t> max_kept_step;  // See BeginRunOptions.
 };
 
 struct RollBackRequest {
@@ -83,8 +84,8 @@ struct ReportStepsRequest {
 
 // The home shard sends the following requests to every shard.
 
-// For each step of the current run above its newest complete step, the number of names that have
-// committed it. Loss and retention never lower a count.
+// For each step of the current run that is neither complete nor incomplete, the number of names
+// that have committed it. Loss and retention never lower a count.
 using PendingSteps = std::map<int64_t, uint64_t>;
 
 struct SyncRunRecordReply {
@@ -132,6 +133,8 @@ struct StepCount {
   bool precedes_skipped_versions = false;
   std::vector<std::string> names;  // Of the assessed versions, if the request `lists_names`.
   uint64_t retired_count = 0;      // The versions that have retired since the request's start time.
+  // The pinned inputs of each lost version that has any, if the request `lists_holders`.
+  std::map<ObjectId, std::map<ObjectId, std::string>> lost_output_inputs;
 
   uint64_t GetTotal() const {
     return readable_count + regenerable_count + undecided_count + lost_count + unassessed_count;
@@ -170,6 +173,7 @@ struct ListPinnedInputsRequest {
 
   RaftGroupId shard{};
   ObjectId object;
+  bool ignores_failure = false;  // Also if its last regeneration has failed.
 };
 
 struct PublisherCounts {

@@ -71,8 +71,8 @@ struct RunRecord {
   uint64_t rollback_count = 0;
   std::optional<int64_t> oldest_complete_step;  // Of all runs, unless it was rolled back.
   std::optional<int64_t> newest_complete_step;
-  // The steps that completed when `newest_complete_step` last rose, in order. The other steps that
-  // it passed are incomplete.
+  // The steps that the last revision with any has found complete, in order. Shards refuse the puts
+  // of the other steps below `newest_complete_step`, and a later revision recounts those.
   std::vector<int64_t> completed_steps;
   bool is_final = false;  // The stream is closed, and no further step completes.
   RetentionFloor floor;
@@ -86,6 +86,14 @@ struct RunRecord {
   // up to it, so none of them may complete after a reopening. A later revision sets `is_final`.
   std::optional<int64_t> max_abandoned_step;
   Epoch closure_epoch{};  // `is_final` holds only for the closure with this epoch.
+  // The steps of `run` up to this one have been recounted, so the ones that no revision has listed
+  // in `completed_steps` are incomplete.
+  std::optional<int64_t> recounted_step;
+
+  // True if `step`, which a shard has counted as pending, is still neither complete nor incomplete.
+  bool IsStepUndecided(int64_t step) const {
+    return step > recounted_step && !std::ranges::binary_search(completed_steps, step);
+  }
 };
 
 // For each stream, the revision of the last rollback that a subscription has delivered or skipped.

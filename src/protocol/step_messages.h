@@ -36,7 +36,8 @@ struct StreamProgress {
   std::optional<int64_t> newest_complete_step;
   bool is_closed = false;
   bool is_fenced = false;
-  bool retains_until_consumed = false;  // By the request's group.
+  bool retains_until_consumed = false;    // By the request's group.
+  bool records_acknowledgements = false;  // StepSummary::was_acknowledged covers retired versions.
 };
 
 // The live versions of one step, lost ones included.
@@ -48,6 +49,8 @@ struct StepSummary {
   Revision generation = 0;
   bool is_incomplete = false;     // The stream's runs have decided that it never completes.
   bool has_excess_names = false;  // Its run has had more names than its `name_count`.
+  bool is_undecided = false;      // The run has not yet found it complete or incomplete.
+  bool was_acknowledged = false;  // The request's group has acknowledged a version of it.
 };
 
 struct ReadStepsReply {
@@ -119,6 +122,7 @@ struct LeaseStepsRequest {
   struct Reply {
     std::optional<StepKey> step;  // The first of `candidates` that no other member holds.
     uint64_t table_id = 0;
+    bool is_undecided = false;  // A new leader does not know yet which steps are held.
   };
 
   RaftGroupId shard{};
@@ -128,6 +132,7 @@ struct LeaseStepsRequest {
   bool releases_steps = false;  // Ends the leases of `held_steps` instead of renewing them.
   std::vector<StepKey> candidates;
   uint64_t known_table_id = 0;
+  bool is_query = false;  // Takes no lease on a candidate.
 };
 
 enum class ReaderReportKind : uint8_t {
@@ -143,7 +148,8 @@ struct ReportReaderRequest {
   static constexpr uint32_t kMaxSize = 65536;
   struct Reply {
     Duration start_time{};  // In log time.
-    // Set, with those of all readers, if the report is kRead and every reader has read the step.
+    // Set, with those of all readers, if the report is kRead and every reader has read the same
+    // versions of the step. The caller then acknowledges those, and reports kConsumed.
     std::optional<LostNames> lost_names;
   };
 
@@ -156,6 +162,7 @@ struct ReportReaderRequest {
   Duration start_time{};  // From the reply to kStart.
   StepKey step;
   LostNames lost_names;
+  uint64_t version_digest = 0;  // Of the versions that the reader received. 0 before release 0.5.
 };
 
 }  // namespace rostrum

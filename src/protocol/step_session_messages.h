@@ -1,7 +1,9 @@
 // A client's requests about steps. The node keeps no state for them.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -54,9 +56,14 @@ struct GetStepRequest {
 struct StepCursor {
   Epoch epoch{};  // The subscription ends if the stream is deleted after it.
   Revision rollback_revision = 0;
-  std::optional<int64_t> passed_step;   // No step up to it needs to be delivered.
-  std::optional<int64_t> counted_step;  // `retired_count` covers the steps up to it.
-  uint64_t retired_count = 0;
+  std::optional<int64_t> passed_step;  // No step up to it needs to be delivered.
+  // The steps up to it have been delivered, consumed or reported, except for `foreign_steps`, which
+  // other members held.
+  std::optional<int64_t> counted_step;
+  std::set<int64_t> foreign_steps;
+  std::optional<int64_t> decided_step;  // The highest that a read has found not to be pending.
+  // Reported incomplete steps, which the next poll acknowledges. So no lost reply hides one.
+  std::vector<StepKey> discardable_steps;
   uint64_t table_id = 0;  // See LeaseStepsRequest.
 };
 
@@ -74,6 +81,7 @@ struct PollStepRequest {
     StepCursor cursor;
     std::optional<StepReply> step;  // Empty after `wait_time`.
     bool has_ended = false;
+    std::map<int64_t, bool> skipped_steps;  // The value is SkippedStep::is_incomplete.
   };
 
   StepGroupMemberId member;  // The group may be empty.
@@ -93,7 +101,6 @@ struct LeaseStepsRequest {
   Duration timeout{};
 };
 
-// Before it replies, the node acknowledges the versions of a step that every reader has read.
 struct ReportReaderRequest {
   static constexpr MessageType kType{Plane::kSession, "session.ReportReader"};
   using Reply = rostrum::ReportReaderRequest::Reply;

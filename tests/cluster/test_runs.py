@@ -376,9 +376,15 @@ def test_late_put_of_a_surplus_name_is_complete_only_if_its_step_is(shared_clust
     for step in (2, 4):
         put_step(client, stream, step, run=1)
         assert list_complete_step_events(client, stream, step)[-1] == (step, "data")
-    for step in (1, 2, 3):
-        put_step(client, stream, step, ranks=[2], run=1)
-    expected = [(1, "incomplete"), *[(2, "data")] * 3, (3, "incomplete"), *[(4, "data")] * 2]
+    put_step(client, stream, 6, run=1)
+    # Every shard has applied step 4 before any applies step 6.
+    assert list_complete_step_events(client, stream, 6)[-1] == (6, "data")
+    with pytest.raises(rostrum.InvalidArgumentError, match="already complete"):
+        put_step(client, stream, 1, ranks=[2], run=1)
+    put_step(client, stream, 2, ranks=[2], run=1)
+    with pytest.raises(rostrum.InvalidArgumentError, match="already complete"):
+        put_step(client, stream, 3, ranks=[2], run=1)
+    expected = [*[(2, "data")] * 3, *[(4, "data")] * 2, *[(6, "data")] * 2]
     assert list_complete_step_events(client, stream, 7) == expected
 
 

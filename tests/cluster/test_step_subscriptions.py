@@ -74,7 +74,7 @@ def test_members_share_the_steps(shared_cluster, stream):
     assert list_retained_steps(client, stream) == []
 
 
-def test_group_discards_steps_that_it_cannot_receive(shared_cluster, stream):
+def test_group_discards_only_an_incomplete_step_below_a_complete_one(shared_cluster, stream):
     client = shared_cluster.connect()
     run = begin_stream(client, stream)
     put_steps(client, stream, [1], run)
@@ -83,8 +83,10 @@ def test_group_discards_steps_that_it_cannot_receive(shared_cluster, stream):
     put_steps(client, stream, [4], run, range(1))
     client.ack(f"{stream}/0", 1, "analysis")  # As if a member had crashed during its ack.
     client.close_stream(stream)
-    assert consume_steps(client.subscribe_steps(stream, "analysis")) == [3]
-    assert list_retained_steps(client, stream) == []
+    subscription = client.subscribe_steps(stream, "analysis")
+    assert consume_steps(subscription) == [3]
+    assert subscription.skipped_steps == [(1, "retired"), (2, "incomplete"), (4, "incomplete")]
+    assert list_retained_steps(client, stream) == [1, 4]
 
 
 def test_retired_steps_are_counted(shared_cluster, stream):

@@ -84,11 +84,21 @@ def put_step(role, stream, run, step, name_count, ranks):
     except TIMEOUT_ERRORS:
         pass
     success_count = 0
-    for future in futures:
+    for rank, future in zip(ranks, futures, strict=False):
+        outcome = {"result": "outcome_unknown"}
         with contextlib.suppress(*TIMEOUT_ERRORS):
-            future.result()
+            outcome = {"version": future.result().version}
             success_count += 1
+        details = {"run": run, "name_count": name_count}
+        role.client.history.record_note(
+            "put_step", name=f"{stream.name}/{rank}", step=step, details=details, **outcome
+        )
     return success_count == name_count
+
+
+def record_rollback(role, stream, last_run, step):
+    details = {"run": last_run, "step": step}
+    role.client.history.record_note("abandon_steps", name=stream.name, details=details)
 
 
 def produce_steps(role, stopped, stream):
@@ -99,6 +109,7 @@ def produce_steps(role, stopped, stream):
     while True:
         name_count = role.random.choice([1, 3, 4, 6])
         run = call_until_success(role, "begin_step_run", client.begin_run, stream.name, name_count)
+        record_rollback(role, stream, run.id - 1, run.step)
         stream.created.set()
         resume_step = run.step or 0
         if resume_step in uncertain_runs:
@@ -121,6 +132,7 @@ def produce_steps(role, stopped, stream):
                 stream.rollback_count += 1  # It is odd during a rollback.
                 for abandoned_step in range(rollback_step + 1, step + 1):
                     del stream.runs_by_step[abandoned_step]
+                record_rollback(role, stream, run.id, rollback_step)
                 arguments = client.retire_after_step, f"{stream.name}/*", rollback_step
                 call_until_success(role, "roll_back_steps", *arguments)
                 break
@@ -176,15 +188,23 @@ def consume_steps(role, stopped, stream, group=None, rank=None):
                             previous,
                         )
                     previous = step
-                    consume_step(role, stream, step, group if rank is None else rank)
+                    consume_step(role, stream, step, group, rank)
             has_ended = steps.ended
+            for number, kind in steps.skipped_steps:
+                fields = {"name": stream.name, "group": group or "", "step": number, "kind": kind}
+                role.client.history.record_note("skip_step", **fields)
 
 
-def consume_step(role, stream, step, reader_key):
+def consume_step(role, stream, step, group, rank):
+    reader_key = group if rank is None else rank
     # check_consumed_steps decides whether the step was allowed to retire.
     with contextlib.suppress(rostrum.RetiredError):
         verify_step(role, step)
         stream.read_steps.get(reader_key, set()).add((step.step, step.run))
+    fields = {"name": stream.name, "group": group or "", "step": step.step}
+    role.client.history.record_note(
+        "consume_step", details={"run": step.run, "rank": rank}, **fields
+    )
     call_until_success(role, "ack_step", step.ack)
 
 
@@ -211,6 +231,16 @@ def read_newest_steps(role, stopped, stream):
 
 def check_consumed_steps(role, _stopped, stream):
     """Call this after every subscription has ended."""
+
+    def list_versions(timeout):
+        versions = role.client.client.list_versions(f"{stream.name}/*", timeout=timeout)
+        return [[info.name, info.version] for info in versions]
+
+    details = {
+        "versions": call_until_success(role, "list_step_stream", list_versions),
+        "reader_counts": {SHARED_GROUP: 1, COLLECTIVE_GROUP: READER_COUNT},
+    }
+    role.client.history.record_note("list_step_versions", name=stream.name, details=details)
     for reader_key, read_steps in stream.read_steps.items():
         unread_steps = stream.runs_by_step.items() - read_steps
         assert not unread_steps, f"{stream.name}: reader {reader_key} lacks {sorted(unread_steps)}"

@@ -79,6 +79,7 @@ void BacklogScanner::AddNames(NameStatePage& source, BacklogPage& page) const {
     NameBacklog& name = page.names.emplace_back(NameBacklog{.name = state.name});
     name.pending_versions = std::move(source.pending_versions[name.name]);
     name.incomplete_versions = std::move(source.incomplete_versions[name.name]);
+    name.discardable_versions = std::move(source.discardable_versions[name.name]);
     name.unacknowledged_versions = ListUnacknowledgedVersions(
         std::move(state), group_, source.last_skipped_versions[name.name]);
   }

@@ -19,6 +19,7 @@ struct NameBacklog {
   // See NameStatePage.
   VersionSet pending_versions;
   VersionSet incomplete_versions;
+  VersionSet discardable_versions;
 };
 
 struct BacklogPage {

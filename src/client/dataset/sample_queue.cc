@@ -115,7 +115,7 @@ void SampleQueue::UpdateName(NameBacklog& name, RoundStatus& status) {
   VersionSet held_versions;
   if (complete_steps_) {
     for (const auto [first, last] :
-         IntersectVersions(name.incomplete_versions, backlog).ListRanges()) {
+         IntersectVersions(name.discardable_versions, backlog).ListRanges()) {
       for (Version version = first; version <= last; ++version) {
         status.incomplete_keys.push_back({name.name, version, scanner_.epoch()});
       }

@@ -30,8 +30,8 @@ struct RoundShape {
 
 struct RoundStatus {
   bool has_stream_ended = false;  // It is closed, and its remaining versions do not fill a step.
-  // With `complete_steps`: whether a version waits for its step, and the versions whose step will
-  // never be complete. The caller acknowledges those.
+  // With `complete_steps`: whether a version waits for its step, and the versions of incomplete
+  // steps below a complete one. The caller reports and acknowledges those.
   bool has_pending_steps = false;
   std::vector<SampleKey> incomplete_keys;
 };

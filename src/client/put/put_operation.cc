@@ -102,7 +102,7 @@ Status PutOperation::RunSuspendably(CallContext& call,
 Status PutOperation::FinishSuspendedPredecessors(CallContext& call) {
   std::vector<PutOperation*> predecessors;  // In call order.
   for (PutOperation* put = suspended_put_; put != nullptr; put = put->suspended_put_) {
-    if (put->session_ == session_ && put->name() == name()) {
+    if (put->session_ == session_ && MayFollow(*put)) {
       predecessors.insert(predecessors.begin(), put);
     }
   }

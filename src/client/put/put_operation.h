@@ -9,6 +9,7 @@
 #include "client/memory/object_encoding.h"
 #include "client/put/put_reservation.h"
 #include "client/session.h"
+#include "protocol/names.h"
 
 namespace rostrum::client {
 
@@ -46,7 +47,7 @@ class PutOperation {
   void EnterOrder() {
     ticket_ = std::make_shared<PutSequencer::Ticket>(
         header_.regenerated_object ? session_->regeneration_sequencer : session_->put_sequencer,
-        header_.name);
+        header_.name, GetRunStep());
   }
 
   // An interruption check, such as a Python signal handler, can put to the name of the put that it
@@ -94,6 +95,16 @@ class PutOperation {
   Status FinishContinuation(CallContext& call);
   Status SendUnlessOutstanding(CallContext& call);
 
+  std::optional<RunStep> GetRunStep() const {
+    if (header_.metadata.run == 0 || !step() || header_.restored_version) return std::nullopt;
+    return RunStep{header_.metadata.run, *header_.metadata.step};
+  }
+  // True if this put may have to wait for `earlier`, which belongs to the same session.
+  bool MayFollow(const PutOperation& earlier) const {
+    return earlier.name() == name() ||
+           (GetRunStep() && earlier.GetRunStep() && earlier.step() < step() &&
+            GetStreamName(earlier.name()) == GetStreamName(name()));
+  }
   bool IsInline() const { return header_.size <= kMaxInlineBytes; }
   // Runs `attempt` with the current connection until it succeeds or fails permanently.
   template <typename Attempt>

@@ -29,8 +29,9 @@ uint64_t PutSequencer::AdvanceClock() {
   return last_timestamp_;
 }
 
-PutSequencer::Ticket::Ticket(PutSequencer& sequencer, const std::string& name)
-    : sequencer_(sequencer) {
+PutSequencer::Ticket::Ticket(PutSequencer& sequencer, const std::string& name,
+                             std::optional<RunStep> step)
+    : sequencer_(sequencer), step_(step) {
   const std::lock_guard lock(sequencer_.mutex_);
   queue_ = sequencer_.queues_.try_emplace(name).first;
   entry_ = queue_->second.emplace(queue_->second.end());
@@ -39,6 +40,8 @@ PutSequencer::Ticket::Ticket(PutSequencer& sequencer, const std::string& name)
 void PutSequencer::Ticket::Release() {
   const std::lock_guard lock(sequencer_.mutex_);
   if (!released_entry_.empty()) return;
+  if (step_position_) sequencer_.step_order_.RemovePut(*step_position_);
+  step_position_.reset();
   released_entry_.splice(released_entry_.end(), queue_->second, entry_);
   if (queue_->second.empty()) sequencer_.queues_.erase(queue_);
   sequencer_.entry_changed_.notify_all();
@@ -76,6 +79,7 @@ void PutSequencer::Ticket::MarkDeferred() {
 
 bool PutSequencer::Ticket::IsUnblocked(const Connection* connection) const {
   if (entry_->timestamp != 0) return entry_ == queue_->second.begin();
+  if (step_position_ && StepOrder::IsBlocked(*step_position_)) return false;
   return std::all_of(queue_->second.begin(), entry_,
                      [connection](const Entry& entry) { return entry.connection == connection; });
 }
@@ -87,9 +91,17 @@ bool PutSequencer::Ticket::CanBeginAttempt(const Connection* connection) const {
 
 Result<PutId> PutSequencer::Ticket::BeginAttempt(const Connection* connection, CallContext& call) {
   std::unique_lock lock(sequencer_.mutex_);
+  if (step_ && !step_position_ && released_entry_.empty())
+    step_position_ = sequencer_.step_order_.AddPut(queue_->first, *step_);
   const Result<bool> is_unblocked =
       call.WaitUntil(lock, sequencer_.entry_changed_, [&] { return IsUnblocked(connection); });
   ROSTRUM_RETURN_IF_ERROR(is_unblocked);
+  if (!*is_unblocked && entry_ == queue_->second.begin()) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "the put of {:?} follows one of a lower step by this client, which had not "
+                     "finished at the timeout",
+                     queue_->first);
+  }
   if (!*is_unblocked) return MakeOrderTimeoutError(queue_->first);
   if (std::exchange(entry_->needs_timestamp, false)) entry_->timestamp = sequencer_.AdvanceClock();
   return PutId{sequencer_.client_, entry_->timestamp};

@@ -11,6 +11,7 @@
 
 #include "base/ids.h"
 #include "client/call_context.h"
+#include "client/put/step_order.h"
 
 namespace rostrum::client {
 
@@ -22,6 +23,8 @@ class Connection;
 // A shard refuses a timestamp below one that it has decided, so it suffices that a name's
 // timestamps increase in call order. Each commit names the preceding unfinished put, and the shard
 // decides that one first, so a later put cannot make the id of an unfinished one expire.
+//
+// A put in a run also waits as its StepOrder requires.
 class PutSequencer {
  private:
   struct Entry {
@@ -37,7 +40,7 @@ class PutSequencer {
   // A put's position among the unfinished puts of its name.
   class Ticket {
    public:
-    Ticket(PutSequencer& sequencer, const std::string& name);
+    Ticket(PutSequencer& sequencer, const std::string& name, std::optional<RunStep> step = {});
     Ticket(const Ticket&) = delete;
     Ticket& operator=(const Ticket&) = delete;
     ~Ticket() { Release(); }
@@ -77,6 +80,10 @@ class PutSequencer {
     Queues::iterator queue_;
     std::list<Entry>::iterator entry_;
     std::list<Entry> released_entry_;  // Holds `entry_` after Release.
+    const std::optional<RunStep> step_;
+    // Set by the first BeginAttempt. Before that, the put may need a slot of the AsyncPutQueue,
+    // which the puts that wait for it could occupy.
+    std::optional<StepOrder::Position> step_position_;
   };
 
   PutSequencer();
@@ -92,6 +99,7 @@ class PutSequencer {
   std::condition_variable entry_changed_;
   uint64_t last_timestamp_ = 0;
   Queues queues_;
+  StepOrder step_order_;
 };
 
 // The error of a put that has waited for an earlier put of `name` until its timeout.

@@ -192,8 +192,12 @@ Result<std::vector<Object>> Step::Impl::ReadArrays(std::span<const ArrayRead> re
   const auto statuses =
       client::StepVersionReader(*client_->GetSession(), reply_).ReadParts(parts, call);
   ROSTRUM_RETURN_IF_ERROR(statuses);
-  for (size_t index = 0; index < parts.size(); ++index) {
-    RecordReadResult(versions_[parts[index].version_index].name, (*statuses)[index].code());
+  // A part that has arrived must not clear the loss that another part of its version has found.
+  for (const ErrorCode code : {ErrorCode::kOk, ErrorCode::kLost}) {
+    for (size_t index = 0; index < parts.size(); ++index) {
+      if ((*statuses)[index].code() == code)
+        RecordReadResult(versions_[parts[index].version_index].name, code);
+    }
   }
   for (const Status& status : *statuses) ROSTRUM_RETURN_IF_ERROR(status);
   return objects;

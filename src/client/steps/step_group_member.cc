@@ -1,9 +1,21 @@
 #include "client/steps/step_group_member.h"
 
+#include "base/checksum.h"
 #include "client/acknowledgements.h"
 #include "client/background_thread.h"
 
 namespace rostrum::client {
+namespace {
+
+// It is never 0, and does not depend on the order of the versions.
+uint64_t ComputeVersionDigest(const session::StepReply& step) {
+  uint64_t digest = 0;
+  for (const session::LocatedVersions::Entry& entry : step.versions.entries)
+    digest += ComputeChecksum(Encode(std::pair(entry.info.name, entry.info.version)));
+  return std::max<uint64_t>(digest, 1);
+}
+
+}  // namespace
 
 Result<std::shared_ptr<StepGroupMember>> StepGroupMember::Join(
     std::shared_ptr<Session> session, StepGroupMemberId id, std::optional<CollectiveReader> reader,
@@ -11,10 +23,9 @@ Result<std::shared_ptr<StepGroupMember>> StepGroupMember::Join(
   auto member = std::make_shared<StepGroupMember>(std::move(session), std::move(id), reader, epoch);
   ROSTRUM_RETURN_IF_ERROR(member->session_->connections->GetConnection(call));
   if (reader) {
-    const Result<Duration> start_time =
-        member->ReportReader({.kind = ReaderReportKind::kStart}, call);
-    ROSTRUM_RETURN_IF_ERROR(start_time);
-    member->start_time_ = *start_time;
+    const auto reply = member->ReportReader({.kind = ReaderReportKind::kStart}, call);
+    ROSTRUM_RETURN_IF_ERROR(reply);
+    member->start_time_ = reply->start_time;
     return member;
   }
   ROSTRUM_RETURN_IF_ERROR(
@@ -34,12 +45,39 @@ void StepGroupMember::HoldStep(StepKey step) {
 
 Status StepGroupMember::AckStep(const session::StepReply& step, const LostNames& lost_names,
                                 CallContext& call) {
-  if (reader_) {
-    return ReportReader(
-               {.kind = ReaderReportKind::kRead, .step = step.key, .lost_names = lost_names}, call)
-        .status();
-  }
+  if (reader_) return AckCollectively(step, lost_names, call);
+  ROSTRUM_RETURN_IF_ERROR(AckVersions(step, lost_names, call));
+  const std::lock_guard lock(mutex_);
+  held_steps_.erase(step.key);
+  return {};
+}
 
+Status StepGroupMember::AckCollectively(const session::StepReply& step, const LostNames& lost_names,
+                                        CallContext& call) {
+  const auto reply = ReportReader({.kind = ReaderReportKind::kRead,
+                                   .step = step.key,
+                                   .lost_names = lost_names,
+                                   .version_digest = ComputeVersionDigest(step)},
+                                  call);
+  ROSTRUM_RETURN_IF_ERROR(reply);
+  std::unique_lock lock(mutex_);
+  if (reply->lost_names) unfinished_acks_[step.key] = *reply->lost_names;
+  const auto entry = unfinished_acks_.find(step.key);
+  if (entry == unfinished_acks_.end()) return {};
+  const LostNames all_lost_names = entry->second;
+  lock.unlock();
+  ROSTRUM_RETURN_IF_ERROR(AckVersions(step, all_lost_names, call));
+  lock.lock();
+  unfinished_acks_.erase(step.key);
+  lock.unlock();
+  if (reader_.value().size == 1) return {};  // The shard has no entry for the step.
+  // If this fails, the step only stays in the shard's table.
+  std::ignore = ReportReader({.kind = ReaderReportKind::kConsumed, .step = step.key}, call);
+  return {};
+}
+
+Status StepGroupMember::AckVersions(const session::StepReply& step, const LostNames& lost_names,
+                                    CallContext& call) {
   // A version that is lost by now is skipped and not consumed, because it may not have been read.
   std::vector<AckRequest> acknowledgements;
   for (const session::LocatedVersions::Entry& entry : step.versions.entries) {
@@ -53,8 +91,6 @@ Status StepGroupMember::AckStep(const session::StepReply& step, const LostNames&
   for (const Status& status : SendAcknowledgements(*session_, acknowledgements, call)) {
     ROSTRUM_RETURN_IF_ERROR(status);
   }
-  const std::lock_guard lock(mutex_);
-  held_steps_.erase(step.key);
   return {};
 }
 
@@ -90,7 +126,8 @@ Status StepGroupMember::RenewLeases(bool releases_steps, CallContext& call) {
   return session_->connections->Call(session::LeaseStepsRequest{request}, call).status();
 }
 
-Result<Duration> StepGroupMember::ReportReader(ReportReaderRequest request, CallContext& call) {
+Result<ReportReaderRequest::Reply> StepGroupMember::ReportReader(ReportReaderRequest request,
+                                                                 CallContext& call) {
   request.epoch = epoch_;
   request.member = id_;
   request.rank = reader_.value().rank;
@@ -98,7 +135,7 @@ Result<Duration> StepGroupMember::ReportReader(ReportReaderRequest request, Call
   request.start_time = start_time_;
   const auto reply = session_->connections->Call(session::ReportReaderRequest{request}, call);
   ROSTRUM_RETURN_IF_ERROR(reply);
-  return reply->message.start_time;
+  return reply->message;
 }
 
 }  // namespace rostrum::client

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -37,8 +38,12 @@ class StepGroupMember {
  private:
   void RunRenewals();
   Status RenewLeases(bool releases_steps, CallContext& call);
-  // Adds this reader's identity to `request`. Returns the time of its start.
-  Result<Duration> ReportReader(ReportReaderRequest request, CallContext& call);
+  Status AckCollectively(const session::StepReply& step, const LostNames& lost_names,
+                         CallContext& call);
+  Status AckVersions(const session::StepReply& step, const LostNames& lost_names,
+                     CallContext& call);
+  // Adds this reader's identity to `request`.
+  Result<ReportReaderRequest::Reply> ReportReader(ReportReaderRequest request, CallContext& call);
 
   const std::shared_ptr<Session> session_;
   const StepGroupMemberId id_;
@@ -51,6 +56,9 @@ class StepGroupMember {
   bool is_leaving_ = false;
   bool has_left_ = false;
   std::set<StepKey> held_steps_;
+  // The steps that every reader has read, until their versions are acknowledged. A retry must
+  // finish that even if another reader has restarted, because some versions may have retired.
+  std::map<StepKey, LostNames> unfinished_acks_;
 };
 
 }  // namespace rostrum::client

@@ -1,4 +1,5 @@
 #include <atomic>
+#include <deque>
 
 #include "base/scope_exit.h"
 #include "client/put/put_sequencer.h"
@@ -16,7 +17,7 @@ class StepSubscription::Impl : public std::enable_shared_from_this<Impl> {
       : client_(std::move(client)),
         stream_(stream),
         options_(std::move(options)),
-        cursor_(cursor) {}
+        cursor_(std::move(cursor)) {}
 
   ~Impl() {
     if (client::IsExitingDuringCall()) client::AbandonInherited(state_);
@@ -67,6 +68,12 @@ class StepSubscription::Impl : public std::enable_shared_from_this<Impl> {
 
   bool HasEnded() const { return has_ended_; }
   uint64_t GetRetiredCount() const { return retired_count_; }
+  uint64_t GetIncompleteCount() const { return incomplete_count_; }
+
+  std::vector<SkippedStep> ListSkippedSteps() {
+    const std::lock_guard lock(mutex_);
+    return {skipped_steps_.begin(), skipped_steps_.end()};
+  }
 
   void Close() {
     if (client::IsExitingDuringCall()) return;
@@ -81,6 +88,8 @@ class StepSubscription::Impl : public std::enable_shared_from_this<Impl> {
   }
 
  private:
+  static constexpr size_t kMaxSkippedStepCount = 4096;
+
   struct ProcessState {
     std::shared_ptr<client::StepGroupMember> member;
     bool is_polling = false;
@@ -91,6 +100,7 @@ class StepSubscription::Impl : public std::enable_shared_from_this<Impl> {
     while (!has_ended_) {
       const auto member = GetMember(call);
       ROSTRUM_RETURN_IF_ERROR(member);
+      const uint64_t earlier_incomplete_count = incomplete_count_;
       Result<std::optional<session::StepReply>> reply = RequestStep(member->get(), call);
       if (reply.code() != ErrorCode::kUnavailable) ROSTRUM_RETURN_IF_ERROR(reply);
       if (reply.ok() && *reply) {
@@ -104,7 +114,8 @@ class StepSubscription::Impl : public std::enable_shared_from_this<Impl> {
         return std::optional(
             Step::Impl::CreateStep(client_, stream_, std::move(**reply), acknowledge, call));
       }
-      if (call.HasExpired()) break;
+      // A request that reports incomplete steps can end before the next complete one.
+      if (call.HasExpired() && incomplete_count_ == earlier_incomplete_count) break;
     }
     return std::optional<Step>();
   }
@@ -123,10 +134,14 @@ class StepSubscription::Impl : public std::enable_shared_from_this<Impl> {
     Result<session::PollStepRequest::Reply> reply = client_->Call(std::move(request), call);
     ROSTRUM_RETURN_IF_ERROR(reply);
     if (reply->step && member != nullptr) member->HoldStep(reply->step->key);
-    if (reply->has_ended) has_ended_ = true;
-    retired_count_ = reply->cursor.retired_count;
     const std::lock_guard lock(mutex_);
-    cursor_ = reply->cursor;
+    for (const auto& [step, is_incomplete] : reply->skipped_steps) {
+      ++(is_incomplete ? incomplete_count_ : retired_count_);
+      if (skipped_steps_.size() == kMaxSkippedStepCount) skipped_steps_.pop_front();
+      skipped_steps_.push_back({step, is_incomplete});
+    }
+    cursor_ = std::move(reply->cursor);
+    if (reply->has_ended) has_ended_ = true;
     return std::move(reply->step);
   }
 
@@ -141,9 +156,11 @@ class StepSubscription::Impl : public std::enable_shared_from_this<Impl> {
   std::atomic<bool> has_ended_ = false;
   std::atomic<bool> is_closed_ = false;
   std::atomic<uint64_t> retired_count_ = 0;
+  std::atomic<uint64_t> incomplete_count_ = 0;
 
   std::mutex mutex_;
   session::StepCursor cursor_;  // Only the polling thread modifies it.
+  std::deque<SkippedStep> skipped_steps_;
   std::unique_ptr<ProcessState> state_ = std::make_unique<ProcessState>();
   client::ForkGuard fork_guard_{mutex_, {.in_child = [this] { DetachFromParent(); }}};
 };
@@ -154,6 +171,10 @@ Result<std::optional<Step>> StepSubscription::Poll(const CallOptions& call) {
 
 bool StepSubscription::HasEnded() const { return impl_->HasEnded(); }
 uint64_t StepSubscription::GetRetiredCount() const { return impl_->GetRetiredCount(); }
+uint64_t StepSubscription::GetIncompleteCount() const { return impl_->GetIncompleteCount(); }
+std::vector<SkippedStep> StepSubscription::ListSkippedSteps() const {
+  return impl_->ListSkippedSteps();
+}
 void StepSubscription::Close() { impl_->Close(); }
 
 Result<StepSubscription> Client::SubscribeSteps(std::string_view stream,

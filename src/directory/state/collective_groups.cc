@@ -84,10 +84,19 @@ Result<Duration> CollectiveGroups::AdmitReader(const ReportReaderRequest& reques
 
 std::optional<LostNames> CollectiveGroups::RecordRead(const ReportReaderRequest& request,
                                                       Group& group) {
+  // After a rollback of some names, the versions of the others belong to the repeated step. Earlier
+  // releases, whose reports have no digest, checked that outside the log.
+  const std::vector<Rollback>& rollbacks = runs_.GetStream(request.member.stream).rollbacks;
+  if (request.version_digest != 0 &&
+      request.step.generation < GetStepGeneration(rollbacks, request.step.step))
+    return std::nullopt;
   if (group.size == 1) return request.lost_names;
   const auto [entry, is_new] = group.pending_steps.try_emplace(request.step);
   PendingStep& step = entry->second;
   if (!is_new) step_cost_ -= GetStepCost(step);
+  // Readers that received different versions of the step have not consumed it together.
+  if (std::exchange(step.version_digest, request.version_digest) != request.version_digest)
+    step.read_ranks.clear();
   step.read_ranks.resize((group.size + 7) / 8);
   step.read_ranks[request.rank / 8] |= 1U << request.rank % 8;
   step.lost_names.insert(request.lost_names.begin(), request.lost_names.end());

@@ -21,6 +21,7 @@ class CollectiveGroups {
   struct PendingStep {
     std::vector<uint8_t> read_ranks;  // A bitmap.
     LostNames lost_names;
+    uint64_t version_digest = 0;  // Of the versions that `read_ranks` have read.
   };
   struct Group {
     uint32_t size = 0;

@@ -180,6 +180,9 @@ NameStatePage ShardReader::Read(const ListNameStatesRequest& request) const {
       auto& versions = completeness == StepCompleteness::kIncomplete ? page.incomplete_versions
                                                                      : page.pending_versions;
       versions[name.name].InsertRange({row.version, row.version});
+      if (completeness == StepCompleteness::kIncomplete && !row.is_lost &&
+          row.step < state_.runs().GetStream(name.name).record.newest_complete_step)
+        page.discardable_versions[name.name].InsertRange({row.version, row.version});
     }
   }
   return page;
@@ -200,7 +203,8 @@ std::vector<std::string> ShardReader::Read(const SampleNamesRequest& request) co
 
 ListPinnedInputsRequest::Reply ShardReader::Read(const ListPinnedInputsRequest& request) const {
   const OutputRow* output = state_.lineage().FindRegenerableOutput(request.object);
-  if (output == nullptr || !output->failure.empty()) return std::nullopt;
+  if (output == nullptr || (!output->failure.empty() && !request.ignores_failure))
+    return std::nullopt;
   return ListPinnedInputs(*output);
 }
 

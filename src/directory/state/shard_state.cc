@@ -403,6 +403,7 @@ Result<EmptyReply> ShardState::Apply(const AckRequest& request) {
       FindPublishedName(request.name, request.last_version, request.call_epoch);
   ROSTRUM_RETURN_IF_ERROR(name);
   ROSTRUM_RETURN_IF_ERROR(RecordAcknowledgement(catalog_, counters_, map_, *name, request, rules_));
+  runs_.RecordAcknowledgedSteps(*name, request);
   effects_.acknowledgements.push_back(
       {request.name, request.group, {request.first_version, request.last_version}});
   // An acknowledgement releases an exempt version only through until_consumed.

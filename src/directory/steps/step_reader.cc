@@ -78,7 +78,8 @@ StreamProgress GetProgress(const ShardState& state, const ReadStepsRequest& requ
           .is_closed = stream.state == StreamState::kClosed,
           .is_fenced = record.is_fenced,
           .retains_until_consumed =
-              std::ranges::count(stream.options.until_consumed, request.group) > 0};
+              std::ranges::count(stream.options.until_consumed, request.group) > 0,
+          .records_acknowledgements = runs.records_acknowledged_steps};
 }
 
 StepSummary SummarizeStep(const ShardState& state, const ReadStepsRequest& request, int64_t step,
@@ -96,8 +97,6 @@ StepSummary SummarizeStep(const ShardState& state, const ReadStepsRequest& reque
       .run_name_count = run.GetRequiredNameCount(),
       .run = run.id,
       .generation = GetStepGeneration(state.runs().GetStream(request.stream).rollbacks, step),
-      .is_incomplete =
-          state.runs().GetCompleteness(request.stream, step) == StepCompleteness::kIncomplete,
       .has_excess_names = run.GetRequiredNameCount() > run.name_count};
 }
 
@@ -137,6 +136,11 @@ void LimitCompleteSteps(const StreamRuns& runs, const ReadStepsRequest& request,
   reply.steps.erase(reply.steps.upper_bound(steps[max_count - 1]), reply.steps.end());
 }
 
+bool IsStepAcknowledged(const StreamRuns& runs, const std::string& group, int64_t step) {
+  const auto entry = runs.acknowledged_steps.find(group);
+  return entry != runs.acknowledged_steps.end() && std::ranges::binary_search(entry->second, step);
+}
+
 // Adds the steps whose versions have all retired, so that a subscription can count them.
 void AddRetiredSteps(const StreamRuns& runs, const ReadStepsRequest& request,
                      ReadStepsReply& reply) {
@@ -146,10 +150,13 @@ void AddRetiredSteps(const StreamRuns& runs, const ReadStepsRequest& request,
        step != runs.complete_steps.end() && *step <= max_step; ++step) {
     reply.steps.try_emplace(*step);
   }
-  if (request.lists_versions || reply.progress.retains_until_consumed) return;
+  if (request.lists_versions) return;
+  // An undeliverable step of the group cannot be told from a consumed one.
+  if (reply.progress.retains_until_consumed && !runs.records_acknowledged_steps) return;
   // Versions can retire before the run has decided on their step. A scan stops at such a step.
   for (auto entry = runs.pending_steps.lower_bound(min_step);
        entry != runs.pending_steps.end() && entry->first <= max_step; ++entry) {
+    if (IsStepAcknowledged(runs, request.group, entry->first)) continue;
     if (reply.steps.try_emplace(entry->first).second && entry->first > min_step) break;
   }
 }
@@ -193,9 +200,17 @@ ReadStepsReply ReadSteps(const ShardState& state, const ReadStepsRequest& reques
     step = next_step;
   }
 
-  if (request.is_descending) return reply;
-  LimitCompleteSteps(runs, request, reply);
-  AddRetiredSteps(runs, request, reply);
+  if (!request.is_descending) {
+    LimitCompleteSteps(runs, request, reply);
+    AddRetiredSteps(runs, request, reply);
+  }
+  for (auto& [number, summary] : reply.steps) {
+    const StepCompleteness completeness = state.runs().GetCompleteness(request.stream, number);
+    summary.is_incomplete = completeness == StepCompleteness::kIncomplete;
+    summary.is_undecided = completeness == StepCompleteness::kPending;
+    summary.was_acknowledged = summary.unacknowledged_count < summary.version_count ||
+                               IsStepAcknowledged(runs, request.group, number);
+  }
   return reply;
 }
 

@@ -46,14 +46,16 @@ Task<Result<LeaseStepsRequest::Reply>> StepService::Serve(LeaseStepsRequest requ
   const Result<Group*> group = OpenGroup(request.member, request.epoch);
   ROSTRUM_CO_RETURN_IF_ERROR(group);
   EventLoop& loop = context_.loop();
-  const auto acquire_lease = [&](StepKey step, Duration duration) {
-    Lease& lease = (*group)->leases[step];
-    if (lease.member != request.member.id && !loop.HasPassed(lease.expiry_time)) return false;
-    lease = {request.member.id, loop.MakeDeadline(duration)};
-    return true;
+  const auto is_available = [&](StepKey step) {
+    const auto lease = (*group)->leases.find(step);
+    return lease == (*group)->leases.end() || lease->second.member == request.member.id ||
+           loop.HasPassed(lease->second.expiry_time);
   };
+  const Lease lease{
+      request.member.id,
+      loop.MakeDeadline(request.releases_steps ? Duration::zero() : context_.GetFailureTimeout())};
   for (const StepKey step : request.held_steps) {
-    acquire_lease(step, request.releases_steps ? Duration::zero() : context_.GetFailureTimeout());
+    if (is_available(step)) (*group)->leases[step] = lease;
   }
   if (request.releases_steps) WakeReaders(request.member.stream);
 
@@ -61,14 +63,12 @@ Task<Result<LeaseStepsRequest::Reply>> StepService::Serve(LeaseStepsRequest requ
   const Duration grace_time = 3 * context_.view().settings().GetSuspicionTimeout();
   if (request.known_table_id != 0 && request.known_table_id != table_id_ &&
       !loop.HasPassed(start_time_ + grace_time)) {
-    co_return LeaseStepsRequest::Reply{.table_id = request.known_table_id};
+    co_return LeaseStepsRequest::Reply{.table_id = request.known_table_id, .is_undecided = true};
   }
-  for (const StepKey step : request.candidates) {
-    if (acquire_lease(step, context_.GetFailureTimeout())) {
-      co_return LeaseStepsRequest::Reply{step, table_id_};
-    }
-  }
-  co_return LeaseStepsRequest::Reply{.table_id = table_id_};
+  const auto step = std::ranges::find_if(request.candidates, is_available);
+  if (step == request.candidates.end()) co_return LeaseStepsRequest::Reply{.table_id = table_id_};
+  if (!request.is_query) (*group)->leases[*step] = lease;
+  co_return LeaseStepsRequest::Reply{*step, table_id_};
 }
 
 Result<StepService::Group*> StepService::OpenGroup(const StepGroupMemberId& member, Epoch epoch) {

@@ -24,6 +24,7 @@ bool MergeReply(ReadStepsReply& reply, bool is_descending, StreamSteps& total) {
   progress.newest_complete_step =
       std::min(progress.newest_complete_step, reply.progress.newest_complete_step);
   progress.is_closed &= reply.progress.is_closed;
+  progress.records_acknowledgements &= reply.progress.records_acknowledgements;
   progress.is_fenced |= reply.progress.is_fenced;
   total.has_lagging_shard |= reply.progress.record_revision != progress.record_revision;
   total.max_complete_step = std::max(total.max_complete_step, reply.progress.newest_complete_step);
@@ -34,15 +35,17 @@ bool MergeReply(ReadStepsReply& reply, bool is_descending, StreamSteps& total) {
   }
   for (const auto& [step, summary] : reply.steps) {
     StepSummary& sum = total.steps[step];
+    sum.is_incomplete |= summary.is_incomplete;
+    sum.is_undecided |= summary.is_undecided;
+    sum.was_acknowledged |= summary.was_acknowledged;
     if (summary.version_count == 0) continue;
     if (sum.version_count > 0 && sum.run != summary.run) return false;
-    sum = {.version_count = sum.version_count + summary.version_count,
-           .unacknowledged_count = sum.unacknowledged_count + summary.unacknowledged_count,
-           .run_name_count = std::max(sum.run_name_count, summary.run_name_count),
-           .run = summary.run,
-           .generation = std::max(sum.generation, summary.generation),
-           .is_incomplete = sum.is_incomplete || summary.is_incomplete,
-           .has_excess_names = sum.has_excess_names || summary.has_excess_names};
+    sum.version_count += summary.version_count;
+    sum.unacknowledged_count += summary.unacknowledged_count;
+    sum.run_name_count = std::max(sum.run_name_count, summary.run_name_count);
+    sum.run = summary.run;
+    sum.generation = std::max(sum.generation, summary.generation);
+    sum.has_excess_names |= summary.has_excess_names;
   }
   std::ranges::move(reply.versions, std::back_inserter(total.versions));
   return true;
@@ -55,11 +58,13 @@ Result<StepStatus> StreamSteps::GetStatus(std::string_view stream, int64_t step,
   const auto entry = steps.find(step);
   if (entry == steps.end()) return StepStatus::kPending;
   const StepSummary& summary = entry->second;
-  if (summary.is_incomplete) return StepStatus::kIncomplete;
   if (progress.run != 0) name_count = summary.run_name_count;
+  // The count comes first, because earlier releases have marked complete steps as incomplete.
   if (name_count > 0 && summary.version_count >= name_count) return StepStatus::kComplete;
-  // Every shard knew that the step was complete, so none has answered before one of its commits.
-  if (step <= progress.newest_complete_step) {
+  if (summary.is_incomplete) return StepStatus::kIncomplete;
+  // Every shard had found the step or a higher one complete, so none has answered before one of its
+  // commits.
+  if (step <= progress.newest_complete_step && !summary.is_undecided) {
     return summary.has_excess_names ? StepStatus::kLacksNames : StepStatus::kRetired;
   }
   if (name_count > 0 || progress.run != 0 || progress.is_fenced) return StepStatus::kPending;
@@ -139,7 +144,7 @@ Task<Result<StreamSteps>> StepDirectory::LookUpStep(std::string stream, int64_t 
 }
 
 Task<Status> StepDirectory::AckVersions(const StreamSteps& steps, const std::string& group,
-                                        const LostNames& lost_names, TimePoint deadline) {
+                                        TimePoint deadline) {
   std::map<RaftGroupId, AckBatchRequest> requests;
   std::vector<Task<Result<std::vector<Status>>>> calls;
   const auto send_request = [&](RaftGroupId shard, AckBatchRequest& request) {
@@ -148,17 +153,16 @@ Task<Status> StepDirectory::AckVersions(const StreamSteps& steps, const std::str
     request.acknowledgements.clear();
   };
   for (const LookupResult& version : steps.versions) {
+    if (!version.status.ok()) continue;
     const RaftGroupId shard = view_.map().GetShard(version.record.object.name);
     AckBatchRequest& request = requests[shard];
     if (request.acknowledgements.size() == kMaxAcksPerBatch) send_request(shard, request);
-    const bool is_lost = !version.status.ok() || lost_names.contains(version.record.object.name);
     request.acknowledgements.push_back({.shard = shard,
                                         .name = version.record.object.name,
                                         .group = group,
                                         .first_version = version.record.version,
                                         .last_version = version.record.version,
-                                        .call_epoch = steps.progress.applied_epoch,
-                                        .is_lost_event = is_lost});
+                                        .call_epoch = steps.progress.applied_epoch});
   }
   for (auto& [shard, request] : requests) send_request(shard, request);
   const auto replies = co_await RunAll(loop_, std::move(calls));

@@ -49,10 +49,8 @@ class StepDirectory {
   // Lists the versions of one step, in no order.
   Task<Result<StreamSteps>> LookUpStep(std::string stream, int64_t step, std::string group,
                                        TimePoint deadline);
-  // Acknowledges the versions that LookUpStep has listed. Those that are lost, or whose names are
-  // in `lost_names`, count as skipped.
-  Task<Status> AckVersions(const StreamSteps& steps, const std::string& group,
-                           const LostNames& lost_names, TimePoint deadline);
+  // Acknowledges the versions that LookUpStep has listed, except the lost ones.
+  Task<Status> AckVersions(const StreamSteps& steps, const std::string& group, TimePoint deadline);
   // Counts the names that have put `step`, whether or not their versions have retired.
   Task<Result<uint64_t>> CountPublishers(std::string stream, int64_t step, TimePoint deadline);
   // Returns when a step may have completed, and at the latest at about `deadline`. The caller has

@@ -144,31 +144,8 @@ Task<Result<LeaseStepsRequest::Reply>> StepHandlers::LeaseSteps(
 Task<Result<ReportReaderRequest::Reply>> StepHandlers::ReportReader(
     session::ReportReaderRequest request) {
   ReportReaderRequest& report = request.shard_request;
-  const StepGroupMemberId& member = report.member;
-  const TimePoint deadline = MakeDeadline(request.timeout);
-  report.shard = context_.view.map().GetShard(member.stream);
-  auto reply = co_await context_.leaders.Call(report.shard, report, deadline);
-  if (!reply.ok() || !reply->lost_names) co_return reply;
-
-  const StepKey key = report.step;
-  const Result<StreamSteps> lookup =
-      co_await directory_.LookUpStep(member.stream, key.step, member.group, deadline);
-  ROSTRUM_CO_RETURN_IF_ERROR(lookup);
-  if (!lookup->versions.empty() && lookup->steps.at(key.step).generation == key.generation) {
-    if (lookup->progress.deletion_epoch > report.epoch) {
-      co_return MakeError(ErrorCode::kNotFound, "stream {:?} was deleted", member.stream);
-    }
-    const LostNames& lost_names = reply->lost_names.value();
-    const Status status =
-        co_await directory_.AckVersions(*lookup, member.group, lost_names, deadline);
-    ROSTRUM_CO_RETURN_IF_ERROR(status);
-  }
-  if (report.size == 1) co_return reply;  // The shard has no entry for the step.
-  report.kind = ReaderReportKind::kConsumed;
-  report.lost_names.clear();
-  // If this fails, the step only stays in the shard's table.
-  std::ignore = co_await context_.leaders.Call(report.shard, report, deadline);
-  co_return reply;
+  report.shard = context_.view.map().GetShard(report.member.stream);
+  return context_.leaders.Call(report.shard, report, MakeDeadline(request.timeout));
 }
 
 TimePoint StepHandlers::MakeDeadline(Duration timeout) const {

@@ -486,7 +486,7 @@ class DatasetTest(ClientTestCase):
         assert self.list_unacknowledged() == [4]
         self.client.close_stream(self.name)
         assert list(dataset.load_batches()) == []
-        assert self.list_unacknowledged() == []
+        assert self.list_unacknowledged() == [4]
 
     def test_shuffle_yields_each_sample_once_in_the_order_of_its_seed(self):
         orders = [

@@ -1,13 +1,4 @@
-"""A collective reader's `step.ack()` retires a version that no reader has received.
-
-Trigger: no fault. A version joins a step between its delivery and the last reader's `ack`. Either
-its name is beyond `name_count`, which "can still add to the steps that completed without them"
-(docs/runs.md), or its name puts the step again, with corrected data.
-
-Cause: ReportReaderRequest carries only the step's number and generation.
-StepHandlers::ReportReader (src/node/steps/step_handlers.cc) looks the step up again after the last
-reader's report, and acknowledges every version that it has then.
-"""
+"""A collective reader's `ack` consumes only the versions that every reader has received."""
 
 import numpy as np
 import pytest
@@ -39,8 +30,18 @@ def check_late_version_is_retained(client, stream, late_name, has_run, readers):
     assert error is None, "an acknowledged version retired, although no reader had received it"
 
 
-@pytest.mark.xfail(strict=False)
 @CASES
 def test_ack_consumes_only_the_delivered_versions(shared_cluster, stream, late_name, has_run):
     client = shared_cluster.connect()
     check_late_version_is_retained(client, stream, late_name, has_run, [(0, 2), (1, 2)])
+
+
+def test_readers_of_different_versions_consume_nothing_until_they_restart(shared_cluster, stream):
+    client = shared_cluster.connect()
+    client.create_stream(stream, until_consumed=["analysis"])
+    for expected_count, rank in [(1, 0), (2, 1), (0, 0)]:
+        if expected_count > 0:
+            client.put(f"{stream}/{rank}", np.zeros(1), step=1)
+        with client.subscribe_steps(stream, "analysis", reader=(rank, 2), name_count=1) as steps:
+            steps.poll().ack()
+        assert len(list(client.list_versions(f"{stream}/*"))) == expected_count

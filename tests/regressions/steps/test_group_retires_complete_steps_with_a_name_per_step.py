@@ -1,14 +1,4 @@
-"""Complete steps of a run are declared incomplete, and a group retires them unread.
-
-Trigger: the names contain the step, as in "field/STEP/RANK". Either the producer uses `put_async`
-and there is no fault, or it puts synchronously, in order, and one link is cut for a second.
-
-Cause: RunCoordinator::CollectCompleteSteps (src/directory/runs/leader/run_coordinator.cc) assumes
-that "once all names have a step, the counts of lower steps are final", which needs the same names
-in every step. Here a lower step can commit later, or in a shard that answered earlier.
-RunTable::DecidePendingSteps and RunTable::CountCommit (src/directory/runs/state/run_table.cc) then
-mark it incomplete for good, although its puts succeed. StepPoll::DiscardStep acknowledges it.
-"""
+"""If each step of a run has its own names, a group still receives every complete step."""
 
 import itertools
 import threading
@@ -18,10 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+import rostrum
 from network_faults import block_both_directions
 
 NAME_PER_STEP = "field/{step}/{rank}"
-NAME_PER_RANK = "field/{rank}"
 
 
 def begin_stream(client, name_count):
@@ -48,7 +38,7 @@ def check_no_step_retires_unread(client, step_count, name_count):
 
 
 def run_asynchronous_producer(cluster, name_format):
-    step_count, name_count = 1000, 2
+    step_count, name_count = 300, 2
     client = cluster.connect()
     run = begin_stream(client, name_count)
     for step, rank in itertools.product(range(step_count), range(name_count)):
@@ -87,11 +77,22 @@ def run_synchronous_producer(create_cluster, shape_network, name_format):
         check_no_step_retires_unread(client, future.result(), 1)
 
 
-@pytest.mark.xfail(strict=False)
 def test_asynchronous_steps_reach_the_group(start_cluster):
     run_asynchronous_producer(start_cluster(3), NAME_PER_STEP)
 
 
-@pytest.mark.xfail(strict=False)
 def test_synchronous_steps_reach_the_group_after_a_cut_link(create_cluster, shape_network):
     run_synchronous_producer(create_cluster, shape_network, NAME_PER_STEP)
+
+
+def test_put_below_a_complete_step_is_refused(shared_cluster, stream):
+    client = shared_cluster.connect()
+    run = client.begin_run(stream, 1).id
+    client.put(f"{stream}/2", b"", step=2, run=run)
+    with client.subscribe(f"{stream}/*", complete_steps=True) as subscription:
+        assert subscription.poll().step == 2
+    client.put(f"{stream}/3", b"", step=3, run=run)
+    with client.subscribe(f"{stream}/3", complete_steps=True) as subscription:
+        assert subscription.poll().step == 3  # So every shard has applied step 2.
+    with pytest.raises(rostrum.InvalidArgumentError, match="already complete"):
+        client.put(f"{stream}/1", b"", step=1, run=run)

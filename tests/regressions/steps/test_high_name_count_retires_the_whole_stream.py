@@ -1,12 +1,4 @@
-"""With too high a `name_count`, a group silently retires every version of the stream unread.
-
-Trigger: `begin_run` with a `name_count` of 3 for two ranks. Every put and `close_stream` succeed.
-The consumer receives nothing, ends normally with `retired_count` 0, and all 40 versions retire.
-
-Cause: the closure makes every step incomplete. StepPoll::VisitPage and StepPoll::DiscardStep
-(src/node/steps/step_poll.cc) and RoundPlanner._poll_round (python/rostrum/_round_planner.py)
-acknowledge an incomplete step although no later step is complete, and report nothing.
-"""
+"""With too high a `name_count`, every version stays retained."""
 
 import pytest
 
@@ -57,7 +49,6 @@ def check_no_version_retires_unread(cluster, consume_stream, name_count):
     assert received_count + live_count == STEP_COUNT * RANK_COUNT
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize("consume_stream", CONSUMERS)
 def test_versions_are_received_or_stay_retained(start_cluster, consume_stream):
     check_no_version_retires_unread(start_cluster(3), consume_stream, RANK_COUNT + 1)

@@ -1,13 +1,4 @@
-"""A member's poll retires a returned version that another member's `ack` skips as lost.
-
-Trigger: one member finds a version of each step lost (`tolerated_failures=0`, on disk). The holder
-restarts, and the member acknowledges the steps while a second, idle member polls. Nobody has read
-those versions, and they retire.
-
-Cause: the `ack` applies in each shard separately. In between, the step is partly retired, so
-StepPoll::DiscardStep (src/node/steps/step_poll.cc) acknowledges its other versions for the idle
-member. It has no lost names, and ignores the first member's lease on the step.
-"""
+"""A member's poll does not retire a returned version that another member's `ack` skips as lost."""
 
 import threading
 import time
@@ -63,6 +54,5 @@ def count_retired_unread_versions(start_cluster, has_idle_member):
     return len(unread_keys - set(list_live_versions(client)))
 
 
-@pytest.mark.xfail(strict=False)
 def test_skipped_versions_stay_beside_an_idle_member(start_cluster):
     assert count_retired_unread_versions(start_cluster, has_idle_member=True) == 0

@@ -1,12 +1,4 @@
-"""A member that has dropped a rolled-back step ends while it could still inherit another step.
-
-Trigger: a producer's restart rolls back the step that a member holds. Its read raises RetiredError,
-so the member does not acknowledge it. Once the stream is closed, that member ends, although another
-still holds a step. If the other fails, the step is never processed.
-
-Cause: StepGroupMember (src/client/steps/step_group_member.cc) erases a key from `held_steps_` only
-in AckStep, and StepPoll::Run (src/node/steps/step_poll.cc) waits only if `held_steps` is empty.
-"""
+"""A member that has dropped a rolled-back step stays while it could inherit another step."""
 
 import pytest
 
@@ -35,6 +27,5 @@ def list_inherited_steps(start_cluster, acknowledges_obsolete_step):
         return [] if step is None else [step.step]
 
 
-@pytest.mark.xfail(strict=False)
 def test_member_inherits_a_step_after_a_rollback(start_cluster):
     assert list_inherited_steps(start_cluster, acknowledges_obsolete_step=False) == [0]

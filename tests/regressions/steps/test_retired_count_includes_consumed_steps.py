@@ -1,12 +1,4 @@
-"""`retired_count` reports steps as skipped although the group has received and consumed them.
-
-Trigger: no fault. The group is not in `until_consumed`. Another member, or an earlier subscription
-of the same reader, has acknowledged each step before it retired.
-
-Cause: StepPoll::VisitPage (src/node/steps/step_poll.cc) counts each kRetired step above its cursor.
-AddRetiredSteps (src/directory/steps/step_reader.cc) lists a step without live versions with no
-information on the group's acknowledgements.
-"""
+"""`retired_count` omits the steps that the group consumed before they retired."""
 
 import numpy as np
 import pytest
@@ -33,7 +25,6 @@ def count_skipped_steps(client, stream, reader, uses_second_subscription):
     return subscription.retired_count
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize("reader", [None, (0, 1)], ids=["shared", "collective"])
 def test_consumed_steps_are_not_counted_as_skipped(shared_cluster, stream, reader):
     client = shared_cluster.connect()

@@ -1,16 +1,6 @@
-"""`begin_run` reports a first start, and retires unconsumed versions of complete steps.
-
-Trigger: one of the run's names equals its stream, as "field" beside "field/0", and
-`retire_after_step` rolls back only that name to before its first step. There is no fault.
-
-Cause: RunCoordinator::DecideRollback (src/directory/runs/leader/run_coordinator.cc) resets
-`oldest_complete_step` for each pattern in MakeStreamPatterns, also for the one that matches a
-single name. CheckFirstStart then finds no evidence of progress.
-"""
+"""After a rollback of one name, `begin_run` reports no first start, and retires nothing."""
 
 import contextlib
-
-import pytest
 
 import rostrum
 
@@ -32,6 +22,5 @@ def check_other_names_are_kept(start_cluster, index_name):
     assert len(versions) == 6, "begin_run has retired unconsumed versions as at a first start"
 
 
-@pytest.mark.xfail(strict=False)
 def test_begin_run_retires_nothing(start_cluster):
     check_other_names_are_kept(start_cluster, "field")

@@ -1,12 +1,4 @@
-"""A step's `ack` retires a version that the reader found lost, and has not read since.
-
-Trigger: the only holder of a version (`tolerated_failures=0`, on disk) is killed during one
-`read_many` with a large array and then a small one of that version. The small one has arrived, and
-the call raises LostError. The holder restarts, and the reader acknowledges the step.
-
-Cause: Step::Impl::ReadArrays (src/client/steps/step.cc) calls RecordReadResult in the order of the
-parts, so a successful part erases the loss that an earlier part of the same call has recorded.
-"""
+"""A step's `ack` keeps a version that a read found lost, also if another part of it had arrived."""
 
 import threading
 import time
@@ -55,6 +47,5 @@ def list_versions_after_a_failed_read(start_cluster, arrays):
     return list_live_versions(reader)
 
 
-@pytest.mark.xfail(strict=False)
 def test_version_stays_if_a_later_part_of_the_failed_read_has_arrived(start_cluster):
     assert list_versions_after_a_failed_read(start_cluster, ["large", "small"]) == [("field/0", 0)]

@@ -1,14 +1,4 @@
-"""A group's step subscription ends normally, with undelivered steps, after one node fails.
-
-Trigger: the stream is closed and has a backlog. The member still holds one step when it polls, as
-for a difference of consecutive steps. The leader of the stream's home shard changes, by SIGKILL or
-by a graceful `rostrum drain`.
-
-Cause: during a new leader's grace period, StepService::Serve(LeaseStepsRequest)
-(src/directory/steps/step_service.cc) returns no step, which is also its reply if other members
-hold every candidate. StepPoll::DeliverStep (src/node/steps/step_poll.cc) sets `has_foreign_step`
-for both, and StepPoll::Run then ends a member whose `held_steps` is not empty.
-"""
+"""A group's step subscription does not end during a new leader's grace period."""
 
 import numpy as np
 import pytest
@@ -39,7 +29,6 @@ def consume_closed_stream(cluster, fault, holds_previous_step):
     return numbers
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize("fault", ["kill", "drain"])
 def test_only_member_receives_every_step(start_cluster, fault):
     numbers = consume_closed_stream(start_cluster(4, shards=1), fault, holds_previous_step=True)

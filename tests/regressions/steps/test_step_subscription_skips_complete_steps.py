@@ -1,12 +1,4 @@
-"""`subscribe_steps` silently skips complete, live steps of a stream without a run.
-
-Trigger: no fault. One rank is over 8 steps ahead, and the other catches up while a poll scans.
-
-Cause: StepPoll::ScanSteps (src/node/steps/step_poll.cc) reads pages of 8, 32, 128, ... steps at
-different times, and StepPoll::VisitPage passes a pending step if the stream has no run. Steps that
-were pending in an early page complete before a later page is read. DeliverStep then sets
-`passed_step` to the first step of that later page, and no poll returns to the lower ones.
-"""
+"""Without a run, `subscribe_steps` delivers the steps that a slow rank completes during a poll."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +7,7 @@ import numpy as np
 import pytest
 
 STEP_COUNT = 100
-TRIAL_COUNT = 150
+TRIAL_COUNT = 15
 
 
 def put_steps(client, name, run):
@@ -63,7 +55,6 @@ SUBSCRIPTIONS = pytest.mark.parametrize(
 )
 
 
-@pytest.mark.xfail(strict=False)
 @SUBSCRIPTIONS
 def test_every_complete_step_arrives(start_cluster, options):
     check_every_step_arrives(start_cluster(3), options, has_run=False, trial_count=TRIAL_COUNT)

@@ -1,20 +1,10 @@
-"""`subscribe_steps` silently skips steps if each has its own name and one shard answers late.
-
-Trigger: one producer puts "field/STEP" synchronously and in order, with `name_count=1` and no run.
-The link between the reader's node and one shard's leader is cut for a second.
-
-Cause: StepDirectory::ReadSteps (src/node/steps/step_directory.cc) merges answers that the shards
-gave at different times. The late shard lists a step that was put after the early ones answered, and
-those lack the steps in between. StepPoll::DeliverStep (src/node/steps/step_poll.cc) moves
-`passed_step` to the listed step. Only the same names in every step make one page consistent.
-"""
+"""`subscribe_steps` delivers steps that have their own names, also if one shard answers late."""
 
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import pytest
 
 from network_faults import block_both_directions
 
@@ -52,6 +42,5 @@ def list_skipped_steps(create_cluster, shape_network, name_format):
     return sorted(set(range(step_count.result())) - set(numbers.result()))
 
 
-@pytest.mark.xfail(strict=False)
 def test_every_step_arrives(create_cluster, shape_network):
     assert list_skipped_steps(create_cluster, shape_network, "field/{step}") == []

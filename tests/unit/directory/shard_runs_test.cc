@@ -94,8 +94,12 @@ TEST_F(ShardRunsTest, StepsThatNeverCompleteTakeABoundedShareOfTheBudget) {
   EXPECT_EQ(PutInRun("other/a", 1, 0), ErrorCode::kOk);
 
   EXPECT_EQ(PutInRun("s/b", 1025, 1), ErrorCode::kOk);
-  ApplyRecord(
-      {.revision = 2, .run = first_run_, .newest_complete_step = 1025, .completed_steps = {1025}});
+  RunRecord record{
+      .revision = 2, .run = first_run_, .newest_complete_step = 1025, .completed_steps = {1025}};
+  ApplyRecord(record);
+  record.revision = 3;
+  record.recounted_step = 1024;
+  ApplyRecord(record);
   EXPECT_LT(state.GetMemoryBytes(), initial_bytes + 4 * kKiB);
   EXPECT_EQ(PutInRun("s/a", 1026, 1), ErrorCode::kOk);
 }
@@ -119,6 +123,7 @@ TEST_F(ShardRunsTest, PageOfStepsIsBoundedInAShardWithFewOfTheirVersions) {
 }
 
 TEST_F(ShardRunsTest, OneRetainedIncompleteStepDoesNotKeepTheRetiredOnes) {
+  rules = ShardRules::kRelease4;  // Later rules refuse these puts.
   DeclareStream("s", {.keep_last = 1});
   ApplyRecord(
       {.revision = 1, .run = first_run_, .newest_complete_step = 100, .completed_steps = {100}});
@@ -127,6 +132,29 @@ TEST_F(ShardRunsTest, OneRetainedIncompleteStepDoesNotKeepTheRetiredOnes) {
   EXPECT_LE(state.runs().GetStream("s").incomplete_steps.size(), 6);
   EXPECT_EQ(state.runs().GetCompleteness("s", 1), StepCompleteness::kIncomplete);
   EXPECT_EQ(state.runs().GetCompleteness("s", 99), StepCompleteness::kIncomplete);
+}
+
+TEST_F(ShardRunsTest, PassedStepRefusesPutsAndStaysPendingUntilItsRecount) {
+  ApplyRecord({.revision = 1, .run = first_run_});
+  for (const int64_t step : {1, 2, 4}) PutInRun("s/" + std::to_string(step), step, 1);
+  RunRecord record{
+      .revision = 2, .run = first_run_, .newest_complete_step = 4, .completed_steps = {4}};
+  ApplyRecord(record);
+  for (const int64_t step : {1, 3})
+    EXPECT_EQ(PutInRun("s/late", step, 1), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(state.runs().GetCompleteness("s", 1), StepCompleteness::kPending);
+  EXPECT_EQ(state.runs().GetCompleteness("s", 4), StepCompleteness::kComplete);
+  ShardState restored;
+  RestoreSnapshot(restored);
+  EXPECT_THAT(restored.runs().GetStream("s").pending_steps, ElementsAre(Pair(1, 1), Pair(2, 1)));
+
+  record.revision = 3;
+  record.completed_steps = {1};
+  record.recounted_step = 2;
+  ApplyRecord(record);
+  EXPECT_EQ(state.runs().GetCompleteness("s", 1), StepCompleteness::kComplete);
+  EXPECT_EQ(state.runs().GetCompleteness("s", 2), StepCompleteness::kIncomplete);
+  EXPECT_THAT(state.runs().GetStream("s").complete_steps, ElementsAre(1, 4));
 }
 
 TEST_F(ShardRunsTest, ImportedRecordIsNotFinalForAClosureWithTheSameEpoch) {

@@ -112,9 +112,12 @@ Revision RunCoordinator::Transaction::GetNextRevision() const {
 
 void RunCoordinator::StepProgress::ApplyTo(RunRecord& record) const {
   record.run.observed_name_count = observed_name_count;
+  record.recounted_step = std::max(record.recounted_step, recounted_step);
   if (complete_steps.empty()) return;
-  record.oldest_complete_step = record.oldest_complete_step.value_or(complete_steps.front());
-  record.newest_complete_step = complete_steps.back();
+  record.oldest_complete_step =
+      std::min(record.oldest_complete_step.value_or(kMaxStep), complete_steps.front());
+  record.newest_complete_step =
+      std::max<std::optional<int64_t>>(record.newest_complete_step, complete_steps.back());
   record.completed_steps = complete_steps;
 }
 
@@ -326,6 +329,7 @@ Task<Result<std::optional<Run>>> RunCoordinator::DecideRun(Transaction& transact
   }
   record.newest_complete_step = step;
   record.completed_steps.clear();
+  record.recounted_step.reset();
   record.max_abandoned_step.reset();
   ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
   ScheduleUpdate(request.stream);
@@ -336,15 +340,26 @@ Task<Result<RunCoordinator::RunPlan>> RunCoordinator::PlanRun(const Transaction&
                                                               const BeginRunRequest& request) {
   RunPlan plan{CheckNotDerived(request.stream, transaction.replies)};
   if (!plan.refusal.ok()) co_return plan;
-  const auto found = co_await search_.FindResumeStep(request, transaction.record.is_fenced);
+  const RunRecord& record = transaction.record;
+  if (request.max_kept_step && record.run.id != 0) {
+    if (record.oldest_complete_step && record.oldest_complete_step <= request.max_kept_step)
+      plan.resume_step = std::min(record.newest_complete_step, request.max_kept_step);
+    co_return plan;
+  }
+  const auto found = co_await search_.FindResumeStep(request, record.is_fenced);
   ROSTRUM_CO_RETURN_IF_ERROR(found);
   plan.resume_step = found->step;
-  if (transaction.record.run.id == 0) {
+  if (record.run.id == 0) {
     const std::vector<int64_t> no_steps;
-    const auto publishers = co_await search_.CountPublishers(request.stream, no_steps);
+    const auto publishers =
+        co_await search_.CountPublishers(MakeStreamPatterns(request.stream), no_steps);
     ROSTRUM_CO_RETURN_IF_ERROR(publishers);
     plan.lowest_step = publishers->lowest_step;
-    std::optional<int64_t> max_step = std::min(found->step, publishers->max_forgotten_step);
+    if (request.max_kept_step) {
+      if (request.max_kept_step < plan.lowest_step) co_return RunPlan();
+      plan.resume_step = std::min(found->step, request.max_kept_step);
+    }
+    std::optional<int64_t> max_step = std::min(plan.resume_step, publishers->max_forgotten_step);
     while (max_step) {
       const auto steps =
           co_await search_.FindIncompleteSteps(request.stream, request.name_count, max_step);
@@ -355,8 +370,7 @@ Task<Result<RunCoordinator::RunPlan>> RunCoordinator::PlanRun(const Transaction&
   const bool has_versions =
       plan.lowest_step ||
       std::ranges::any_of(transaction.replies, &SyncRunRecordReply::has_versions);
-  if (!found->step)
-    plan.refusal = CheckFirstStart(request, transaction.record, *found, has_versions);
+  if (!found->step) plan.refusal = CheckFirstStart(request, record, *found, has_versions);
   co_return plan;
 }
 
@@ -434,12 +448,22 @@ Task<Result<EmptyReply>> RunCoordinator::DecideRollback(Transaction& transaction
   record.rollback.revision = transaction.GetNextRevision();
   ++record.rollback_count;
   record.floor = {};
-  if (request.step < record.oldest_complete_step &&
-      std::ranges::count(MakeStreamPatterns(transaction.stream), request.pattern) > 0) {
-    record.oldest_complete_step.reset();
+  if (request.step < record.oldest_complete_step) {
+    const auto is_total = co_await MatchesAllPublishers(transaction.stream, request.pattern);
+    ROSTRUM_CO_RETURN_IF_ERROR(is_total);
+    if (*is_total) record.oldest_complete_step.reset();
   }
   ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
   co_return EmptyReply{};
+}
+
+Task<Result<bool>> RunCoordinator::MatchesAllPublishers(std::string stream, std::string pattern) {
+  std::vector<std::string> other_patterns = MakeStreamPatterns(stream);
+  if (std::erase(other_patterns, pattern) == 0) co_return false;
+  const std::vector<int64_t> no_steps;
+  const auto publishers = co_await search_.CountPublishers(other_patterns, no_steps);
+  ROSTRUM_CO_RETURN_IF_ERROR(publishers);
+  co_return !publishers->lowest_step;
 }
 
 Task<Status> RunCoordinator::PrepareRollback(Transaction& transaction,
@@ -461,13 +485,12 @@ Task<Status> RunCoordinator::PrepareRollback(Transaction& transaction,
   co_return Status();
 }
 
-// Each name's steps increase, so once all names have a step, the counts of lower steps are final.
+// The shards answer at different times, and steps may have different names. So a count is final
+// only below the record's newest complete step, where every shard has refused puts before it
+// answered.
 Task<Result<RunCoordinator::StepProgress>> RunCoordinator::CollectCompleteSteps(
     Transaction& transaction) {
-  std::vector<int64_t> steps;
   RunDefinition run = transaction.record.run;
-  int64_t counted_step = kMinStep;  // Earlier pages had no complete step up to here.
-  bool is_repeat = false;
   while (true) {
     const PendingSteps totals = SumPendingSteps(transaction.replies);
     int64_t page_end = kMaxStep;  // Every shard has reported up to here.
@@ -477,17 +500,14 @@ Task<Result<RunCoordinator::StepProgress>> RunCoordinator::CollectCompleteSteps(
       }
     }
     run.observed_name_count = CountExcessNames(run, transaction.replies);
+    StepProgress progress{.observed_name_count = run.observed_name_count};
     for (const auto& [step, count] : totals) {
-      if (step <= page_end && count >= run.GetRequiredNameCount()) steps.push_back(step);
+      if (step > page_end) break;
+      if (count >= run.GetRequiredNameCount()) progress.complete_steps.push_back(step);
+      if (step <= transaction.record.newest_complete_step) progress.recounted_step = step;
     }
-    if (steps.empty() ? page_end == kMaxStep : is_repeat || counted_step == kMinStep) {
-      co_return StepProgress{std::move(steps), run.observed_name_count};
-    }
-    // The earlier pages were read before a step on this one was complete, so they were not final.
-    is_repeat |= !steps.empty();
-    counted_step = steps.empty() ? page_end : kMinStep;
-    steps.clear();
-    ROSTRUM_CO_RETURN_IF_ERROR(co_await SyncShards(transaction, counted_step));
+    if (progress.DecidesSteps() || page_end == kMaxStep) co_return progress;
+    ROSTRUM_CO_RETURN_IF_ERROR(co_await SyncShards(transaction, page_end));
   }
 }
 
@@ -528,7 +548,7 @@ Task<Result<std::optional<Duration>>> RunCoordinator::UpdateSteps(Transaction& t
     return reply.closure_epoch == transaction.settings.closure_epoch;
   };
   record.is_final = transaction.settings.state == StreamState::kClosed &&
-                    progress->complete_steps.empty() &&
+                    !progress->DecidesSteps() &&
                     std::ranges::all_of(transaction.replies, is_in_closure);
   if (record.is_final) {
     record.closure_epoch = transaction.settings.closure_epoch;

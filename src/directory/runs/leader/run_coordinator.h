@@ -54,11 +54,13 @@ class RunCoordinator {
   };
 
   struct StepProgress {
-    std::vector<int64_t> complete_steps;  // The lowest pending ones that have all names.
-    uint64_t observed_name_count = 0;     // See RunDefinition.
+    std::vector<int64_t> complete_steps;    // The lowest pending ones that have all names.
+    uint64_t observed_name_count = 0;       // See RunDefinition.
+    std::optional<int64_t> recounted_step;  // Set if steps below a complete one were pending.
 
+    bool DecidesSteps() const { return !complete_steps.empty() || recounted_step; }
     bool Changes(const RunRecord& record) const {
-      return !complete_steps.empty() || observed_name_count != record.run.observed_name_count;
+      return DecidesSteps() || observed_name_count != record.run.observed_name_count;
     }
     void ApplyTo(RunRecord& record) const;
   };
@@ -95,6 +97,8 @@ class RunCoordinator {
   Task<Status> CommitIncompleteSteps(Transaction& transaction, uint64_t name_count,
                                      std::optional<int64_t> resume_step);
   Task<Result<EmptyReply>> DecideRollback(Transaction& transaction, RollBackRequest request);
+  // True if no name outside `pattern` has put a step that is not rolled back.
+  Task<Result<bool>> MatchesAllPublishers(std::string stream, std::string pattern);
   // Logs the holds of the matching events (see PendingRollbacks). Fails with kStaleSequence if one
   // was interrupted. The caller then reads the clocks again, unless it has timed out.
   Task<Status> PrepareRollback(Transaction& transaction, const RollBackRequest& request);

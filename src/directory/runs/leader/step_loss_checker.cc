@@ -43,8 +43,7 @@ Task<std::optional<RevocableLoss>> StepLossChecker::FindRevocableLoss(
     replies[node] = std::move(ordered_replies[index++]);
 
   for (const LostStep& step : steps) {
-    const auto has_enough = [&](std::set<ObjectId> HolderReply::*field) {
-      std::set<ObjectId> copies;
+    const auto has_enough = [&](std::set<ObjectId> HolderReply::*field, std::set<ObjectId> copies) {
       for (const auto& [node, objects] : step.objects) {
         std::ranges::copy_if(
             objects, std::inserter(copies, copies.end()),
@@ -52,12 +51,22 @@ Task<std::optional<RevocableLoss>> StepLossChecker::FindRevocableLoss(
       }
       return copies.size() >= step.missing_count;
     };
-    if (has_enough(&HolderReply::returning_objects)) {
+    if (has_enough(&HolderReply::returning_objects, {})) {
       co_return RevocableLoss{
           step.step, {ErrorCode::kUnavailable, "its holders have not offered their copies again"}};
     }
-    if (!accepts_loss && has_enough(&HolderReply::undenied_objects))
+    if (accepts_loss) continue;
+    if (has_enough(&HolderReply::undenied_objects, {}))
       co_return RevocableLoss{step.step, DescribeHolders(step, replies)};
+    std::set<ObjectId> outputs;
+    for (const auto& [output, inputs] : step.output_inputs) outputs.insert(output);
+    if (has_enough(&HolderReply::undenied_objects, outputs)) {
+      co_return RevocableLoss{
+          step.step, MakeError(ErrorCode::kLost,
+                               "{} of them return once a worker of their recipe reproduces them "
+                               "(start one, or wait for its result)",
+                               outputs.size())};
+    }
   }
   co_return std::nullopt;
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "directory/leader_context.h"
@@ -16,19 +17,21 @@ struct LostStep {
   int64_t step = 0;
   uint64_t missing_count = 0;                       // It is usable once this many of them return.
   std::map<NodeId, std::vector<ObjectId>> objects;  // By former holder.
+  // The pinned inputs of those that return once a worker of their recipe reproduces them.
+  std::map<ObjectId, std::map<ObjectId, std::string>> output_inputs;
 };
 
 // The newest lost step that a search must not skip.
 struct RevocableLoss {
   int64_t step = 0;
   // kUnavailable if its holders are about to offer their copies, or to be declared dead. Otherwise
-  // kLost, with the names of the holders that may still have them.
+  // kLost, with the names of the holders that may still have them, or the need for a worker.
   Status error;
 };
 
 // Decides whether the loss of a step is final: too many of its versions have only holders that deny
-// the copy or have been removed. Silence, a quarantined copy and an unscanned disk are no denial,
-// however long they last (I20).
+// the copy or have been removed, and cannot be regenerated. Silence, a quarantined copy and an
+// unscanned disk are no denial, however long they last (I20).
 class StepLossChecker {
  public:
   explicit StepLossChecker(const LeaderContext& context) : context_(context) {}

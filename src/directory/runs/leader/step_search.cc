@@ -29,8 +29,13 @@ void AddCount(const StepCount& count, StepCount& total) {
     std::ranges::copy(objects, std::back_inserter(total.lost_objects[node]));
   std::ranges::copy(count.names, std::back_inserter(total.names));
   total.inputs.insert(count.inputs.begin(), count.inputs.end());
+  total.lost_output_inputs.insert(count.lost_output_inputs.begin(), count.lost_output_inputs.end());
   total.precedes_skipped_versions |= count.precedes_skipped_versions;
   total.precedes_recovery |= count.precedes_recovery;
+}
+
+LookupRequest MakeInputLookup(ObjectId input, const std::string& name) {
+  return {.name = name, .pinned_input = input, .ignores_group_loss = true, .is_background = true};
 }
 
 }  // namespace
@@ -95,7 +100,7 @@ Task<Result<std::vector<std::string>>> StepSearch::ListStepNames(std::string str
   if (names.empty() || names.size() < live.run_name_count) {
     const std::vector<int64_t> steps{step};
     Result<PublisherCounts> publishers =
-        co_await CountPublishers(stream, steps, /*lists_names=*/true);
+        co_await CountPublishers(MakeStreamPatterns(stream), steps, /*lists_names=*/true);
     ROSTRUM_CO_RETURN_IF_ERROR(publishers);
     names = std::move(publishers->names);
   }
@@ -130,7 +135,7 @@ Task<Result<std::vector<int64_t>>> StepSearch::FindIncompleteSteps(
   if (steps.empty()) co_return steps;
 
   // The other versions of such a step may have been consumed.
-  Result<PublisherCounts> total = co_await CountPublishers(stream, steps);
+  Result<PublisherCounts> total = co_await CountPublishers(MakeStreamPatterns(stream), steps);
   ROSTRUM_CO_RETURN_IF_ERROR(total);
   for (const int64_t step : steps) {
     const uint64_t count = total->name_counts[step];
@@ -147,12 +152,11 @@ Task<Result<std::vector<int64_t>>> StepSearch::FindIncompleteSteps(
   co_return steps;
 }
 
-Task<Result<PublisherCounts>> StepSearch::CountPublishers(std::string stream,
+Task<Result<PublisherCounts>> StepSearch::CountPublishers(std::vector<std::string> patterns,
                                                           std::vector<int64_t> steps,
                                                           bool lists_names) {
   PublisherCounts total;
   std::vector<Task<Status>> tasks;
-  const std::vector<std::string> patterns = MakeStreamPatterns(stream);
   const ClusterMap& map = context_.state().map();
   for (RaftGroupId shard{}; ToInteger(shard) < map.shards.size(); shard = GetSuccessor(shard)) {
     for (const std::string& pattern : patterns) {
@@ -273,6 +277,8 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchVerifiedSteps(Query query) {
     ROSTRUM_CO_RETURN_IF_ERROR(outcome);
     ROSTRUM_CO_RETURN_IF_ERROR(co_await AddInputHolders(query, *outcome));
     if (!outcome->is_decided) co_return outcome;
+    for (LostStep& step : outcome->lost_steps)
+      ROSTRUM_CO_RETURN_IF_ERROR(co_await EraseUnregenerableOutputs(step));
     StepLossChecker loss_checker(context_);
     outcome->revocable_loss = co_await loss_checker.FindRevocableLoss(
         outcome->lost_steps, query.loss_policy == LossPolicy::kAccept);
@@ -283,14 +289,42 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchVerifiedSteps(Query query) {
   }
 }
 
+Task<Status> StepSearch::EraseUnregenerableOutputs(LostStep& step) {
+  for (auto output = step.output_inputs.begin(); output != step.output_inputs.end();) {
+    const Result<bool> is_regenerable = co_await AreInputsAvailable(output->second);
+    ROSTRUM_CO_RETURN_IF_ERROR(is_regenerable);
+    output = *is_regenerable ? std::next(output) : step.output_inputs.erase(output);
+  }
+  co_return Status();
+}
+
+// An input that is lost for lack of a worker is available if its own inputs are.
+Task<Result<bool>> StepSearch::AreInputsAvailable(std::map<ObjectId, std::string> inputs) {
+  std::map<ObjectId, std::string> unchecked_inputs = inputs;
+  while (!unchecked_inputs.empty()) {
+    const auto input = unchecked_inputs.extract(unchecked_inputs.begin());
+    LookupRequest lookup = MakeInputLookup(input.key(), input.mapped());
+    const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+    const Result<VersionRecord> record = co_await leaders_.CallShard(lookup, deadline);
+    // Its pin has been released, so the output may have been regenerated since it was counted.
+    if (record.ok() || record.code() == ErrorCode::kRetired) continue;
+    if (record.code() != ErrorCode::kLost) co_return record.status();
+    const ListPinnedInputsRequest request{lookup.shard, input.key(), /*ignores_failure=*/true};
+    const auto own_inputs = co_await leaders_.Call(request.shard, request, deadline);
+    ROSTRUM_CO_RETURN_IF_ERROR(own_inputs);
+    if (!own_inputs->has_value()) co_return false;
+    for (const auto& entry : own_inputs->value()) {
+      if (inputs.insert(entry).second) unchecked_inputs.insert(entry);
+    }
+  }
+  co_return true;
+}
+
 Task<Status> StepSearch::AddInputHolders(const Query& query, Outcome& outcome) {
   std::map<ObjectId, std::string> unchecked_inputs = outcome.inputs;
   while (outcome.is_decided && !unchecked_inputs.empty()) {
     const auto input = unchecked_inputs.extract(unchecked_inputs.begin());
-    LookupRequest lookup{.name = input.mapped(),
-                         .pinned_input = input.key(),
-                         .ignores_group_loss = true,
-                         .is_background = true};
+    LookupRequest lookup = MakeInputLookup(input.key(), input.mapped());
     const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
     const Result<VersionRecord> record = co_await leaders_.CallShard(lookup, deadline);
     if (record.code() == ErrorCode::kLost || record.code() == ErrorCode::kRetired) {
@@ -388,8 +422,9 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
           query.requires_readable_step ? total.readable_count : intact_count;
       if (usable_count < name_count) {
         outcome.skipped_step = outcome.skipped_step.value_or(step);
-        if (!total.lost_objects.empty()) {
-          outcome.lost_steps.push_back({step, name_count - usable_count, total.lost_objects});
+        if (!total.lost_objects.empty() || !total.lost_output_inputs.empty()) {
+          outcome.lost_steps.push_back(
+              {step, name_count - usable_count, total.lost_objects, total.lost_output_inputs});
         }
       } else if (--remaining_count == 0) {
         outcome.step = step;

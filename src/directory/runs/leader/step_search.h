@@ -53,8 +53,9 @@ class StepSearch {
   // one. Fails with kRetired if that depends on a step which a name has forgotten.
   Task<Result<std::vector<int64_t>>> FindIncompleteSteps(std::string stream, uint64_t name_count,
                                                          std::optional<int64_t>& max_step);
-  // Sums the counts of all names of `stream`.
-  Task<Result<PublisherCounts>> CountPublishers(std::string stream, std::vector<int64_t> steps,
+  // Sums the counts of the matching names. No name may match two `patterns`.
+  Task<Result<PublisherCounts>> CountPublishers(std::vector<std::string> patterns,
+                                                std::vector<int64_t> steps,
                                                 bool lists_names = false);
 
  private:
@@ -100,6 +101,9 @@ class StepSearch {
   // Adds a holder of each of the outcome's inputs, or of that input's own inputs if it awaits
   // regeneration too. Without one, the outcome becomes undecided.
   Task<Status> AddInputHolders(const Query& query, Outcome& outcome);
+  // Erases the outputs of `step` that no worker could regenerate, because an input is lost.
+  Task<Status> EraseUnregenerableOutputs(LostStep& step);
+  Task<Result<bool>> AreInputsAvailable(std::map<ObjectId, std::string> inputs);
   Task<Result<Outcome>> SearchSteps(const Query& query);
   // Sums the replies, and omits the steps that some shard has not reached. Sets `next_max_step` if
   // there may be lower steps.

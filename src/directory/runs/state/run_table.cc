@@ -21,6 +21,13 @@ uint64_t EstimateEntryMemory(std::string_view stream) {
   return kTreeNodeBytes + sizeof(std::string) + stream.size();
 }
 
+uint64_t EstimateAcknowledgedStepMemory(const StreamRuns& runs) {
+  uint64_t bytes = 0;
+  for (const auto& [group, steps] : runs.acknowledged_steps)
+    bytes += EstimateEntryMemory(group) + steps.size() * sizeof(int64_t);
+  return bytes;
+}
+
 uint64_t EstimateMemory(const RunTable::StreamMap::value_type& entry) {
   const auto& [stream, runs] = entry;
   const uint64_t rollback_bytes = kRollbackBytes + 2 * EstimateEntryMemory(stream) +
@@ -30,7 +37,7 @@ uint64_t EstimateMemory(const RunTable::StreamMap::value_type& entry) {
          (runs.pending_steps.size() + runs.incomplete_steps.size() +
           runs.name_statistics.completion_counts.size() + runs.name_statistics.late_counts.size()) *
              kTreeNodeBytes +
-         runs.complete_steps.size() * sizeof(int64_t);
+         runs.complete_steps.size() * sizeof(int64_t) + EstimateAcknowledgedStepMemory(runs);
 }
 
 bool IsDerived(const CommitRequest& request) { return request.sequence_source.id != 0; }
@@ -60,12 +67,14 @@ void MergeRollbacks(RollbackIterator earlier, RollbackIterator later, StreamRuns
   runs.rollbacks.erase(earlier);
 }
 
-// Successive records repeat `steps` until further ones complete.
-void AppendCompleteSteps(const std::vector<int64_t>& steps, std::vector<int64_t>& history) {
-  const int64_t last_step = history.empty() ? kMinStep : history.back();
-  history.insert(history.end(), std::ranges::upper_bound(steps, last_step), steps.end());
-  if (history.size() > RunTable::kMaxCompleteStepCount)
-    history.erase(history.begin(), history.end() - RunTable::kMaxCompleteStepCount);
+void InsertStep(int64_t step, std::vector<int64_t>& sorted_steps) {
+  const auto position = std::ranges::lower_bound(sorted_steps, step);
+  if (position == sorted_steps.end() || *position != step) sorted_steps.insert(position, step);
+}
+
+void KeepNewestSteps(size_t max_count, std::vector<int64_t>& sorted_steps) {
+  if (sorted_steps.size() <= max_count) return;
+  sorted_steps.erase(sorted_steps.begin(), sorted_steps.end() - static_cast<ptrdiff_t>(max_count));
 }
 
 }  // namespace
@@ -146,6 +155,14 @@ Result<EmptyReply> RunTable::Apply(const ApplyRunRecordCommand& command) {
 
 Status RunTable::CheckRollbackLimit(const std::string& pattern) const {
   const std::string stream(GetStreamName(pattern));
+  // No log entry can visit all matching names, to lower the counts of the pending steps.
+  if (const RunId run = GetStream(stream).record.run.id;
+      run != 0 && pattern.ends_with('*') && pattern != stream + "/*") {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "pattern is {:?}, but stream {:?} is in run {}, whose steps need all their "
+                     "names; roll back {:?} or a single name",
+                     pattern, stream, run, stream + "/*");
+  }
   const std::vector<Rollback>& rollbacks = GetStream(stream).rollbacks;
   if (rollbacks.size() < kMaxStoredRollbackCount || pattern == stream + "/*" ||
       std::ranges::count(rollbacks, std::vector{pattern}, &Rollback::patterns) > 0) {
@@ -210,9 +227,18 @@ void RunTable::UncountRetiredVersions(const std::string& stream, const Rollback&
       return cost <= kMaxVisitCost;
     });
   }
+  const bool is_count_partial = cost > kMaxVisitCost && (rules_ < ShardRules::kRelease5 ||
+                                                         rollback.patterns.front().ends_with('*'));
+  if (is_count_partial) {
+    for (const int64_t step : steps) pending[step] = count_live_versions(step);
+    // A rollback of "STREAM/*" does not match the name that equals the stream.
+    const std::optional<NameId> name =
+        rules_ >= ShardRules::kRelease5 ? catalog_.ReadName(stream) : std::nullopt;
+    for (const int64_t step : name ? SelectPublishedSteps(*name, steps) : std::vector<int64_t>()) {
+      if (!HasLiveVersion(*name, step)) ++pending[step];
+    }
+  }
   for (const int64_t step : steps) {
-    // This is exact for a whole stream. Otherwise it can leave a step incomplete.
-    if (cost > kMaxVisitCost) pending[step] = count_live_versions(step);
     if (pending[step] == 0) pending.erase(step);
   }
 }
@@ -228,10 +254,21 @@ void RunTable::AdoptRecord(const std::string& stream, const RunRecord& record,
   if (record.run.revision > runs.record.revision) {
     runs.runs.push_back({record.run, time_});
     runs.pending_steps.clear();
-    runs.complete_steps.clear();
     runs.name_statistics = {};
+    // A subscription still reports the earlier steps that have retired, unless the group's
+    // acknowledgements of them are unknown.
+    const std::optional<int64_t> last_step =
+        runs.records_acknowledged_steps ? record.run.resume_step : std::nullopt;
+    const auto is_dropped = [&](int64_t step) { return step > last_step; };
+    std::erase_if(runs.complete_steps, is_dropped);
+    for (auto& [group, steps] : runs.acknowledged_steps) std::erase_if(steps, is_dropped);
+    runs.records_acknowledged_steps = rules_ >= ShardRules::kRelease5;
     std::set<int64_t>& steps = runs.incomplete_steps;
-    steps.erase(steps.lower_bound(record.run.resume_step.value_or(kMinStep)), steps.end());
+    // With BeginRunOptions::max_kept_step, the resume step itself can be incomplete.
+    const int64_t resume_step = record.run.resume_step.value_or(kMinStep);
+    steps.erase(rules_ >= ShardRules::kRelease5 ? steps.upper_bound(resume_step)
+                                                : steps.lower_bound(resume_step),
+                steps.end());
   }
   if (record.run.observed_name_count != 0 && !runs.runs.empty() &&
       runs.runs.back().definition.id == record.run.id)
@@ -243,7 +280,9 @@ void RunTable::AdoptRecord(const std::string& stream, const RunRecord& record,
   for (const int64_t step : record.incomplete_steps) {
     if (HasLiveVersion(stream, step)) runs.incomplete_steps.insert(step);
   }
-  AppendCompleteSteps(record.completed_steps, runs.complete_steps);
+  // Successive records repeat these until further ones complete.
+  for (const int64_t step : record.completed_steps) InsertStep(step, runs.complete_steps);
+  KeepNewestSteps(kMaxCompleteStepCount, runs.complete_steps);
   runs.record = record;
   runs.record_time = time_;
   DecidePendingSteps(stream, runs);
@@ -320,9 +359,14 @@ bool RunTable::HasLiveVersion(NameId name, int64_t step) const {
 void RunTable::DecidePendingSteps(const std::string& stream, StreamRuns& runs) const {
   PendingSteps& pending = runs.pending_steps;
   std::set<int64_t>& incomplete = runs.incomplete_steps;
-  while (!pending.empty() && pending.begin()->first <= runs.record.newest_complete_step) {
-    const auto [step, name_count] = *pending.begin();
-    pending.erase(pending.begin());
+  for (auto entry = pending.begin();
+       entry != pending.end() && entry->first <= runs.record.newest_complete_step;) {
+    const auto [step, name_count] = *entry;
+    if (rules_ >= ShardRules::kRelease5 && runs.record.IsStepUndecided(step)) {
+      ++entry;
+      continue;
+    }
+    entry = pending.erase(entry);
     if (std::ranges::binary_search(runs.record.completed_steps, step)) {
       if (rules_ >= ShardRules::kRelease4)
         runs.name_statistics.completion_counts[step] = name_count;
@@ -381,7 +425,14 @@ Status RunTable::CheckCommit(const CommitRequest& request, std::optional<NameId>
                      "names have put in it; call begin_run with the number of all names",
                      *metadata.step, name, run.id, run.name_count, run.observed_name_count);
   }
-  // A step up to the newest complete one cannot complete anyway.
+  // The count of a step is final once a higher step is complete.
+  if (rules_ >= ShardRules::kRelease5 && metadata.step <= record.newest_complete_step &&
+      !std::ranges::binary_search(complete_steps, *metadata.step)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "step {} of name {:?} is refused: the higher step {} of run {} is already "
+                     "complete; each producer must put every step, in increasing order",
+                     *metadata.step, name, record.newest_complete_step.value(), run.id);
+  }
   if (metadata.step <= record.newest_complete_step || metadata.step > record.max_abandoned_step)
     return {};
   return MakeError(ErrorCode::kInvalidArgument,
@@ -459,6 +510,29 @@ void RunTable::CountName(VersionId id, bool has_earlier_step, StreamRuns& runs) 
       GetRecoveryGeneration(map_.epoch) <= GetRecoveryGeneration(run.revision)) {
     ++runs.name_statistics.late_counts[row.step];
   }
+}
+
+void RunTable::RecordAcknowledgedSteps(NameId name, const AckRequest& request) {
+  constexpr size_t kMaxGroupCount = 64;
+  const StreamRuns& current = GetStream(request.name);
+  if (!current.records_acknowledged_steps) return;
+  const auto known = current.acknowledged_steps.find(request.group);
+  const bool is_known = known != current.acknowledged_steps.end();
+  if (!is_known && current.acknowledged_steps.size() >= kMaxGroupCount &&
+      std::ranges::count(map_.GetStream(request.name).options.until_consumed, request.group) == 0)
+    return;
+  const auto ids = catalog_.GetVersions(name, {request.first_version, request.last_version});
+  const auto get_step = [this](VersionId id) { return catalog_.GetVersion(id).step; };
+  // Most acknowledgements repeat the step of another name.
+  if (ids.empty() || (is_known && ids.size() == 1 &&
+                      std::ranges::binary_search(known->second, get_step(ids.front()))))
+    return;
+  UpdateStream(GetStreamName(request.name), [&](StreamRuns& runs) {
+    std::vector<int64_t>& steps = runs.acknowledged_steps[request.group];
+    for (const VersionId id : ids) InsertStep(get_step(id), steps);
+    // A group can also acknowledge pending and incomplete steps.
+    KeepNewestSteps(2 * kMaxCompleteStepCount, steps);
+  });
 }
 
 void RunTable::CountRollback(VersionId id) {
@@ -542,6 +616,7 @@ StepCompleteness RunTable::GetCompleteness(std::string_view name, int64_t step) 
   const StreamRuns& runs = GetStream(name);
   if (runs.record.run.id == 0) return StepCompleteness::kUndefined;
   if (step <= runs.record.newest_complete_step) {
+    if (runs.pending_steps.contains(step)) return StepCompleteness::kPending;
     return runs.incomplete_steps.contains(step) ? StepCompleteness::kIncomplete
                                                 : StepCompleteness::kComplete;
   }

@@ -35,7 +35,7 @@ struct StreamRuns {
   std::set<int64_t> incomplete_steps;  // Below the newest complete step, and with live versions.
   Duration record_time{};              // The log time at which `record` took effect.
   bool is_derived = false;             // A version has had the sequence of an event.
-  // The current run's newest complete steps, in order. They judge the late put of a name beyond
+  // The newest complete steps, in order. They judge the late put of a name beyond
   // `name_count`.
   std::vector<int64_t> complete_steps;
   uint64_t import_id = 0;      // Only on the home shard. See RestoreRunsRequest.
@@ -49,6 +49,10 @@ struct StreamRuns {
   // While an import is unfinished, the log time of its last reservation. Only on the home shard.
   std::optional<Duration> import_renewal_time;
   NameStatistics name_statistics;
+  // By group, the newest steps of which it has acknowledged a version, in order. They
+  // tell a consumed step from one that retired unread. An import or an earlier release has none.
+  std::map<std::string, std::vector<int64_t>> acknowledged_steps;
+  bool records_acknowledged_steps = false;
 
   // `generation` is that of the stream's latest recovery in this space, or 0.
   bool HasRunBeforeRecovery(RecoveryGeneration generation) const {
@@ -101,6 +105,8 @@ class RunTable {
   // their share of the shard's budget.
   Status CheckPendingStepLimit(const CommitRequest& request, uint64_t memory_budget_bytes) const;
   void CountCommit(const CommitRequest& request, VersionId id);
+  // Call before the acknowledged versions retire.
+  void RecordAcknowledgedSteps(NameId name, const AckRequest& request);
   // Call before a rollback retires the version.
   void CountRollback(VersionId id);
 

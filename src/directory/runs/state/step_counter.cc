@@ -106,6 +106,8 @@ void StepCounter::AssessVersion(VersionId id, StepCount& count) {
     if (!request_.lists_holders) return;
     for (const Replica& replica : row.replicas)
       count.lost_objects[replica.node].push_back(row.object);
+    if (const OutputRow* output = state_.lineage().FindRegenerableOutput(row.object))
+      count.lost_output_inputs[row.object] = ListPinnedInputs(*output);
   } else if (const auto* replica = std::ranges::find_if(row.replicas, is_readable);
              replica != row.replicas.end()) {
     ++count.readable_count;
