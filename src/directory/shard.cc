@@ -265,10 +265,14 @@ Task<Status> Shard::AwaitAppliedEpoch(Epoch epoch) {
 }
 
 Task<Status> Shard::AwaitWritableState(Epoch epoch) {
-  return leader_ && leader_->cuts().IsHolding() ? AwaitHoldEnd(epoch) : AwaitAppliedEpoch(epoch);
+  // A hold can also begin while the request waits for its epoch.
+  const bool may_wait = leader_ && (leader_->cuts().IsHolding() || state_->map().epoch < epoch);
+  return may_wait ? AwaitHoldEnd(epoch) : AwaitAppliedEpoch(epoch);
 }
 
 Task<Status> Shard::AwaitHoldEnd(Epoch epoch) {
+  ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitAppliedEpoch(epoch));
+  if (!leader_->cuts().IsHolding()) co_return Status();
   const auto hold = leader_->RunDuringTerm(leader_->cuts().AwaitHoldEnd());
   co_await hold.Wait();
   co_return co_await AwaitAppliedEpoch(epoch);
@@ -304,11 +308,13 @@ Task<> Shard::RefreshHealth() {
 
 Result<ClusterMap> Shard::ReadLoggedMap(const raft::Host& host) const {
   ClusterMap map = state_->map();
-  ROSTRUM_RETURN_IF_ERROR(host.VisitUnappliedCommands(id_, [&](ByteView command) {
-    const ShardLogEntry entry = DecodeEntry(command);
+  const auto apply_update = [&](const ShardLogEntry& entry) {
     const auto* update = std::get_if<UpdateMapCommand>(&entry.command);
     if (update != nullptr && update->base_epoch == map.epoch) ApplyMapUpdate(*update, map);
-  }));
+  };
+  std::ranges::for_each(state_->deferred_entries(), apply_update);
+  ROSTRUM_RETURN_IF_ERROR(host.VisitUnappliedCommands(
+      id_, [&](ByteView command) { apply_update(DecodeEntry(command)); }));
   return map;
 }
 
@@ -359,6 +365,7 @@ std::unique_ptr<raft::SnapshotSink> Shard::BeginRestore() {
 }
 
 void Shard::OnLeadershipStarted(raft::Term term) {
+  state_->ApplyDeferredEntries(kCurrentShardRules);
   leadership_epoch_ = view_.map().epoch;
   leader_ = std::make_unique<ShardLeader>(
       LeaderContext(id_, rpc_, view_, *group_, *state_, group_->GetStatus().inherited_idle_time),
