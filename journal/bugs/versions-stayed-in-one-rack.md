@@ -5,7 +5,7 @@ If that rack paused and returned with its copies, they were dropped as surplus, 
 
 **Cause.** Spreading over racks was a preference at placement only. A shard's map had no racks, so `FindSurplusReplica` dropped the newest replica.
 
-**Fix.** Map updates carry each node's rack, and a replica that shares its rack is dropped first. Earlier entries have no racks, so they replay as before. `RackBalancer` scans a shard's versions in the background, and moves
+**Fix.** Map updates carry each node's rack, and a replica that shares its rack is dropped first. Entries of earlier rules replay as before. `RackBalancer` scans a shard's versions in the background, and moves
 a replica with the request of a rebalancing move, which a nearly full node refuses.
 
 **Not chosen.** A health state for such versions would have put them in the repair queue, but also in every counter, and in what a drain or `down` waits for.

@@ -125,7 +125,8 @@ class CheckpointWriter : public CutSink {
                                 .generation = generation_,
                                 .log_position = contents->log_position,
                                 .ancestry = guard_.ancestry.value_or(SpaceAncestry()),
-                                .last_deleted_runs = std::move(contents->last_deleted_runs)};
+                                .last_deleted_runs = std::move(contents->last_deleted_runs),
+                                .epoch = contents->epoch};
     for (auto& [name, stream] : contents->streams) manifest.streams.push_back(std::move(stream));
     VisitVersions(manifest, [&](const auto& version) { manifest.pack_sizes[version.pack] = 0; });
     for (auto& [pack, size] : manifest.pack_sizes) {

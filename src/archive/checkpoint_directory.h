@@ -40,6 +40,7 @@ struct CheckpointManifest {
   SpaceAncestry ancestry;
   std::map<std::string, RunId> last_deleted_runs;  // See RunTable.
   uint64_t file_checksum = 0;  // Stored as 0. ReadManifest takes it from the file's header.
+  Epoch epoch{};               // See CutContents. 0 before release 0.5.
 };
 
 // It works through the directory's descriptor, because other users may be able to rename the

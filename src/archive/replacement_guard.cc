@@ -84,7 +84,12 @@ Status CheckName(const ReplacementGuard& guard, const ShardState& state, const s
   const bool is_same_space = guard.previous.space_id == guard.space_id;
   const bool was_recovered = state.recovery().header().generation >
                              (is_same_space ? guard.previous.generation : RecoveryGeneration{});
-  if (const auto version = was_recovered ? FindUnknownVersion(state, name) : std::nullopt) {
+  const Epoch deletion_epoch = state.map().GetStream(stream).deletion_epoch;
+  const bool was_deleted_since =
+      is_same_space ? guard.previous.epoch != Epoch{} && deletion_epoch > guard.previous.epoch
+                    : is_inherited && deletion_epoch != Epoch{};
+  if (const auto version =
+          was_recovered && !was_deleted_since ? FindUnknownVersion(state, name) : std::nullopt) {
     return MakeError(ErrorCode::kAlreadyExists,
                      "{:?} holds version {} of {:?}, which this space lacks since `rostrum "
                      "recover`; start with `rostrum up --restore`, choose another directory, or "

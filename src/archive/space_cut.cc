@@ -61,6 +61,7 @@ class CutCopier {
       contents_.log_position += shard.log_time / std::chrono::microseconds(1);
       lease_.RecordProgress(Duration::max());
     }
+    contents_.epoch = newest_map_.value().epoch;
     ROSTRUM_RETURN_IF_ERROR(FinishStreams());
     for (const auto& [name, stream] : contents_.streams) {
       if (stream.has_unfinished_import) ROSTRUM_RETURN_IF_ERROR(sink.CheckInterruptedImport(name));

@@ -24,6 +24,7 @@ struct CutContents {
   // generation.
   uint64_t log_position = 0;
   std::map<std::string, RunId> last_deleted_runs;  // See RunTable.
+  Epoch epoch{};                                   // Of the map whose streams it has.
 };
 
 // The destination of a cut.

@@ -302,7 +302,16 @@ class StreamRestorer {
   }
 
   Status DeclareStream(const ArchiveManifest& stream) {
-    if (!stream.HasSettings()) return ReserveStream(stream);
+    if (!stream.HasSettings()) {
+      // Without an entry in the map, a stream counts as deleted whenever the map forgets the
+      // deletion of another. A space that has its limit of entries refuses this one.
+      if (!options_.is_new_space) {
+        const Status status = NameStateAccess::ChangeStream(
+            client_, stream.stream_name, session::StreamRegistration{}, options_.call);
+        if (status.code() != ErrorCode::kInvalidArgument) ROSTRUM_RETURN_IF_ERROR(status);
+      }
+      return ReserveStream(stream);
+    }
     const StreamEntry& entry = stream.stream;
     StreamOptions initial_options = entry.initial_options.value_or(entry.options);
     // Only the stream's present protection has to fit in this space.
@@ -311,6 +320,12 @@ class StreamRestorer {
       initial_options.tolerated_failures.reset();
     }
     Status status = client_.CreateStream(stream.stream_name, initial_options, options_.call);
+    // Likewise its present durability.
+    if (status.code() == ErrorCode::kInvalidArgument &&
+        initial_options.durability > entry.options.durability) {
+      initial_options.durability = entry.options.durability;
+      status = client_.CreateStream(stream.stream_name, initial_options, options_.call);
+    }
     if (status.code() == ErrorCode::kAlreadyExists) {
       status = client_.CreateStream(stream.stream_name, entry.options, options_.call);
     }

@@ -7,8 +7,19 @@
 namespace rostrum {
 namespace {
 
-uint64_t CountAcknowledgedVersions(const AckRequest& request) {
-  return request.last_version - request.first_version + 1;
+// In versions of a short name. Out of order, an acknowledgement also moves about a quarter of its
+// name's version ids, and half of its group's ranges, which are four times as large.
+uint64_t EstimateAckCost(const Catalog& catalog, const AckRequest& request) {
+  constexpr size_t kMaxOrderedRangeCount = 64;
+  constexpr uint64_t kMovedIdsPerVersion = 32768;
+  const uint64_t version_count = request.last_version - request.first_version + 1;
+  const std::optional<NameId> name = catalog.FindName(request.name);
+  if (!name || version_count > kScanStepSize) return version_count;
+  const size_t range_count =
+      catalog.GetName(*name).GetAcknowledgements(request.group).ranges.size();
+  if (range_count <= kMaxOrderedRangeCount) return version_count;
+  const uint64_t moved_count = catalog.GetVersions(*name).size() / 4 + 2 * range_count;
+  return version_count * (1 + moved_count / kMovedIdsPerVersion);
 }
 
 }  // namespace
@@ -21,9 +32,10 @@ Task<Result<AckBatchRequest::Reply>> Shard::AckBatch(AckBatchRequest request) {
     ROSTRUM_CO_RETURN_IF_ERROR(co_await AwaitWritableState(Epoch{1}));
     AckBatchRequest entry{id_};
     uint64_t budget = kScanStepSize;
-    for (size_t index = statuses.size();
-         index < acks.size() && CountAcknowledgedVersions(acks[index]) <= budget; ++index) {
-      budget -= CountAcknowledgedVersions(acks[index]);
+    for (size_t index = statuses.size(); index < acks.size(); ++index) {
+      const uint64_t cost = EstimateAckCost(state_->catalog(), acks[index]);
+      if (cost > budget) break;
+      budget -= cost;
       AckRequest& ack = entry.acknowledgements.emplace_back(acks[index]);
       // A regeneration gives the version another object.
       if (ack.read_object) ack.read_object = state_->lineage().GetCurrentId(*ack.read_object);

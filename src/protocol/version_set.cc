@@ -46,11 +46,14 @@ void VersionSet::InsertRange(VersionRange range) {
   if (begin != end) {
     range = {std::min(range.first, begin->first), std::max(range.last, std::prev(end)->last)};
   }
-  const auto position = ranges.erase(begin, end);
   if (range.first <= floor + 1) {
     floor = std::max(floor, range.last);
+    ranges.erase(begin, end);
+  } else if (begin == end) {
+    ranges.insert(begin, range);
   } else {
-    ranges.insert(position, range);
+    *begin = range;
+    ranges.erase(begin + 1, end);
   }
 }
 

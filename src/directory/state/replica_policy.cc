@@ -90,7 +90,8 @@ bool SharesRack(const ReplicaList& replicas, size_t index, const ClusterMap& map
 }
 
 std::optional<size_t> FindSurplusReplica(const ReplicaList& replicas, const ClusterMap& map,
-                                         Protection protection, std::optional<ReplicaId> replaced) {
+                                         Protection protection, std::optional<ReplicaId> replaced,
+                                         bool considers_racks) {
   if (replicas.size() <= protection.replica_count) return std::nullopt;
   std::optional<size_t> surplus_index;
   bool is_surplus_in_shared_rack = false;
@@ -99,7 +100,7 @@ std::optional<size_t> FindSurplusReplica(const ReplicaList& replicas, const Clus
     others.erase(&others[index]);
     if (!MeetsProtection(others, map, protection, &ReplicaPermissions::permits_drop)) continue;
     if (replicas[index].GetId() == replaced) return index;
-    const bool shares_rack = SharesRack(replicas, index, map);
+    const bool shares_rack = considers_racks && SharesRack(replicas, index, map);
     if (is_surplus_in_shared_rack && !shares_rack) continue;
     surplus_index = index;
     is_surplus_in_shared_rack = shares_rack;

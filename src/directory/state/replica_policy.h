@@ -76,9 +76,11 @@ Health AssessHealth(const ReplicaList& replicas, const ClusterMap& map, Protecti
 // True if the holder of replica `index` has a rack label, and another replica there permits a drop.
 bool SharesRack(const ReplicaList& replicas, size_t index, const ClusterMap& map);
 
-// Returns the index of a replica that `protection` does not need. Prefers `replaced`, then one that
-// is not its rack's only one, and then the newest, so that a redundant offer is refused.
+// Returns the index of a replica that `protection` does not need. Prefers `replaced`, then with
+// `considers_racks` one that is not its rack's only one, and then the newest, so that a redundant
+// offer is refused.
 std::optional<size_t> FindSurplusReplica(const ReplicaList& replicas, const ClusterMap& map,
-                                         Protection protection, std::optional<ReplicaId> replaced);
+                                         Protection protection, std::optional<ReplicaId> replaced,
+                                         bool considers_racks);
 
 }  // namespace rostrum

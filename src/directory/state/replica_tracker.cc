@@ -160,7 +160,8 @@ void ReplicaTracker::MarkLost(ObjectId object, Epoch probe_epoch) {
 void ReplicaTracker::ReassessVersion(VersionId id, std::optional<ReplicaId> replaced) {
   const Protection protection = GetRequiredProtection(id);
   while (const std::optional<size_t> index =
-             FindSurplusReplica(catalog_.GetVersion(id).replicas, map_, protection, replaced)) {
+             FindSurplusReplica(catalog_.GetVersion(id).replicas, map_, protection, replaced,
+                                /*considers_racks=*/rules_ >= ShardRules::kRelease5)) {
     RemoveReplica(id, *index);
   }
   surplus_versions_.erase(id);
@@ -195,7 +196,7 @@ void ReplicaTracker::RefreshHealth() {
 bool ReplicaTracker::HasSurplusReplica(VersionId id) const {
   return GetRecordedHealth(id) == Health::kProtected &&
          FindSurplusReplica(catalog_.GetVersion(id).replicas, map_, GetRequiredProtection(id),
-                            /*replaced=*/std::nullopt);
+                            /*replaced=*/std::nullopt, /*considers_racks=*/false);
 }
 
 std::optional<size_t> ReplicaTracker::FindReplicaIndex(VersionId id, NodeId node) const {

@@ -8,6 +8,7 @@
 
 #include "directory/lineage/state/lineage_table.h"
 #include "directory/state/claim_table.h"
+#include "directory/state/shard_commands.h"
 #include "directory/state/shard_effects.h"
 #include "directory/state/stream_counters.h"
 #include "directory/state/version_scan.h"
@@ -29,9 +30,11 @@ class ReplicaTracker {
     VersionId version{};
   };
 
-  ReplicaTracker(const ClusterMap& map, Catalog& catalog, ClaimTable& claims, LineageTable& lineage,
-                 StreamCounters& counters, ShardEffects& effects)
-      : map_(map),
+  ReplicaTracker(const ShardRules& rules, const ClusterMap& map, Catalog& catalog,
+                 ClaimTable& claims, LineageTable& lineage, StreamCounters& counters,
+                 ShardEffects& effects)
+      : rules_(rules),
+        map_(map),
         catalog_(catalog),
         claims_(claims),
         lineage_(lineage),
@@ -102,6 +105,7 @@ class ReplicaTracker {
   void UpdateHealth(VersionId id);
   void RecordRetiredStep(VersionId id);
 
+  const ShardRules& rules_;
   const ClusterMap& map_;
   Catalog& catalog_;
   ClaimTable& claims_;

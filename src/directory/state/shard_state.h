@@ -151,7 +151,7 @@ class ShardState {
   LineageTable lineage_;
   ShardEffects effects_;
   StreamCounters counters_{map_, catalog_};
-  ReplicaTracker replicas_{map_, catalog_, claims_, lineage_, counters_, effects_};
+  ReplicaTracker replicas_{rules_, map_, catalog_, claims_, lineage_, counters_, effects_};
   RunTable runs_{rules_, time_, map_, catalog_};
   CollectiveGroups collective_groups_{time_, map_, runs_};
   Retention retention_{rules_, map_, catalog_, lineage_, replicas_, runs_};

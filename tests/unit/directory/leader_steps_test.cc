@@ -154,6 +154,28 @@ TEST(StreamResumerTest, ResumesEveryStreamAtABoundedRateAndTheRecentOneFirst) {
 
 using LargeAcknowledgementTest = DirectoryClusterTest;
 
+TEST_F(LargeAcknowledgementTest, BatchThatMovesManyRangesTakesSeveralEntries) {
+  constexpr Version kRangeCount = 40'000;
+  ASSERT_TRUE(CallShard(RestoreNameRequest{{}, "s/a", 0, 4 * kRangeCount, {}, map_.epoch}).ok());
+  const auto count_entries = [&](Version first, Version count) {
+    AckBatchRequest batch;
+    for (Version index = 0; index < count; ++index) {
+      const Version version = first + 4 * index;
+      batch.acknowledgements.push_back({{}, "s/a", "g", version, version, map_.epoch});
+    }
+    const auto get_last_index = [&] {
+      return processes_.at(1)->host->SummarizeMembers().at(RaftGroupId{}).last.index;
+    };
+    const raft::LogIndex first_index = get_last_index();
+    EXPECT_TRUE(CallShard(batch).ok());
+    return get_last_index() - first_index;
+  };
+  // The ranges of retired versions are forgotten unless the name has as many live ones.
+  for (Version version = 0; version < kRangeCount / 2; ++version) PutVersion("s/a", {5, 6});
+  count_entries(1, kRangeCount);
+  EXPECT_GE(count_entries(3, kScanStepSize), 3);
+}
+
 TEST_F(LargeAcknowledgementTest, OtherRequestsRunBetweenItsParts) {
   constexpr Version kVersionCount = 5000;
   map_.streams["s"].options.until_consumed = {"g"};

@@ -29,5 +29,11 @@ TEST_F(RackSurplusTest, MoveReplacesTheReplicaThatItNames) {
   EXPECT_EQ(ListHolders("a"), (std::vector<uint64_t>{0, 3}));
 }
 
+TEST_F(RackSurplusTest, EntryOfRelease4DropsTheNewestReplica) {
+  rules = ShardRules::kRelease4;
+  EXPECT_EQ(OfferReplica(PutVersion("a"), MakeClaim(2)), std::nullopt);
+  EXPECT_EQ(ListHolders("a"), (std::vector<uint64_t>{0, 1}));
+}
+
 }  // namespace
 }  // namespace rostrum
