@@ -13,6 +13,7 @@ namespace {
 
 // Between batches, the loop handles heartbeats and other groups.
 constexpr uint64_t kMaxApplyBatchSize = 64;
+constexpr Duration kMaxApplyBatchTime = std::chrono::milliseconds(5);
 // A member with more unapplied entries would delay requests noticeably if it became the leader.
 constexpr uint64_t kMaxLeaderBacklog = 16384;
 constexpr Duration kWriteRetryDelay = std::chrono::milliseconds(100);
@@ -314,7 +315,9 @@ void Member::StartReadBatch(Leader& leader) {
 void Member::ApplyCommittedEntries() {
   LogIndex& index = context_.applied_index;
   const LogIndex last_index = std::min(core_.log().commit_index(), index + kMaxApplyBatchSize);
-  while (index < last_index) {
+  if (index >= last_index) return;
+  const TimePoint end_time = context_.GetTime() + kMaxApplyBatchTime;
+  do {
     index = index + 1;
     const auto* command = std::get_if<Bytes>(&core_.log().GetEntry(index).payload);
     if (command == nullptr) continue;
@@ -323,7 +326,7 @@ void Member::ApplyCommittedEntries() {
       appended_proposals_.front().result.SetValue(std::move(result));
       appended_proposals_.pop_front();
     }
-  }
+  } while (index < last_index && context_.GetTime() < end_time);
   if (index < core_.log().commit_index()) context_.NotifyChange();
 }
 
