@@ -14,7 +14,6 @@ from typing import Any, NamedTuple
 
 from rostrum._batch_plan import BatchPlan, PlannedBatch, split_keys
 from rostrum._batch_source import BatchOptions, BatchSource
-from rostrum._interrupts import run_uninterrupted
 from rostrum._rank_group import RankGroup, describe_rank_failure
 from rostrum._round_planner import RankReport, Round, RoundPlanner, is_in_backlog
 from rostrum._sample_reader import BatchContents
@@ -112,8 +111,7 @@ class BatchScheduler:
             return pair
 
     def commit_batches(self, batch_ids: list[int]) -> None:
-        if interrupt := run_uninterrupted(lambda: self._sample_table.record_commit(batch_ids)):
-            raise interrupt
+        self._sample_table.record_commit(batch_ids)
         self._flush_acknowledgements()
 
     def _flush_acknowledgements(self) -> None:

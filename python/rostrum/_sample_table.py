@@ -70,17 +70,7 @@ class SampleTable:
                         "this process; pass the first item of each (batch_id, batch) pair"
                     )
             for batch_id in batch_ids:
-                is_late = batch_id in self._earlier_batches
-                batches = self._earlier_batches if is_late else self._current_batches
-                keys = [
-                    key
-                    for key in batches.pop(batch_id, [])
-                    if self._uncommitted_keys.pop(key[:2], None)
-                ]
-                if is_late:
-                    self._late_keys += keys
-                index = bisect.bisect(self._window, (batch_id,))
-                self._window[index:index] = [(batch_id, key) for key in keys]
+                self._commit_batch(batch_id)
             self.has_committed = True
             self.commit_skipped_keys()
             self._trim_window()
@@ -155,6 +145,20 @@ class SampleTable:
                 keys[:] = itertools.filterfalse(is_obsolete, keys)
             for key in list(filter(is_obsolete, self._uncommitted_keys.values())):
                 del self._uncommitted_keys[key[:2]]
+
+    def _commit_batch(self, batch_id: int) -> None:
+        """Only the first commit of a sample counts."""
+        is_late = batch_id in self._earlier_batches
+        batches = self._earlier_batches if is_late else self._current_batches
+        keys = [key for key in batches.get(batch_id, []) if key[:2] in self._uncommitted_keys]
+        entries = [(batch_id, key) for key in keys]
+        removals = map(self._uncommitted_keys.pop, {key[:2] for key in keys})
+        index = bisect.bisect(self._window, (batch_id,))
+        # A signal handler can raise only after a call, so these three take effect together.
+        self._window[index:index] = entries
+        self._late_keys += keys if is_late else []
+        list(removals)
+        batches.pop(batch_id, None)
 
     def _list_current_keys(self) -> Iterator[SampleKey]:
         """Yield the uncommitted samples of this epoch's batches."""
