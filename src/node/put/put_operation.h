@@ -43,6 +43,8 @@ class PutOperation {
   // and Commit returns that decision.
   bool is_decided() const { return decision_.has_value(); }
   Status GetRefusal() const { return decision_ ? decision_->status() : Status(); }
+  // Makes this node's next uploads avoid the entry node. Requires Reserve.
+  void RecordFailedUpload();
   const PutCopies& copies() const { return copies_.value(); }
 
   // Waits for the session's earlier puts to the name and for complete copies with `checksum`, and
@@ -79,6 +81,7 @@ class PutOperation {
   bool was_out_of_order_ = false;  // The shard has refused a pipelined commit.
   bool relies_on_lineage_ = false;
   bool may_forward_ = true;
+  bool has_attempted_reservation_ = false;
   bool was_refused_ = false;            // An attempt has lacked capacity.
   uint32_t missing_replica_count_ = 0;  // With which the first copy was admitted.
   bool may_wait_for_capacity_ = true;
