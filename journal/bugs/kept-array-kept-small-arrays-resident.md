@@ -6,8 +6,10 @@
 
 **Cause:** Arrays below 16 KiB were never released.
 
-**Fix:** They are copied out, and their originals are freed with the next large array, or at once from 256 KiB.
+**Fix:** Adjacent ones are released together, in groups of 64 KiB.
 
-**Cost:** One more copy of the small arrays.
+**Rejected:** Copying every small array out. A get of 1,000 arrays of 12 kB took 7.2 to 12.6 ms instead of 3.0 to 4.0.
+
+**Cost:** One allocation for each group.
 
 **Test:** `tests/regressions/clients/test_one_kept_array_keeps_a_dict_of_small_arrays_resident.py`.

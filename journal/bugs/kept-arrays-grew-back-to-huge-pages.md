@@ -6,7 +6,7 @@
 
 **Cause:** The region kept `MADV_HUGEPAGE` after its pages were discarded, so khugepaged refilled them.
 
-**Fix:** Small arrays are copied out. A region gets `MADV_NOHUGEPAGE` before pages are discarded, and `MADV_HUGEPAGE` again when it is reused.
+**Fix:** A few small arrays are copied out. A region gets `MADV_NOHUGEPAGE` before pages are discarded, and `MADV_HUGEPAGE` again when it is reused.
 
 **Cost:** One `madvise` for each get of 2 MiB or more.
 

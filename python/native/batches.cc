@@ -83,7 +83,7 @@ class BatchExporter {
       return data;
     }
     if (object.kind == PayloadKind::kArray) {
-      return ExportArray(object.arrays.front(), std::move(ExportArrayBuffers(object).front()));
+      return ExportArray(object.arrays.front(), ExportSingleArrayBuffer(object));
     }
     nb::dict arrays;
     std::vector<ExportedBuffer> buffers = ExportArrayBuffers(object);

@@ -89,10 +89,11 @@ void BindExportedBuffer(nb::module_& module) {
   const nb::class_<ExportedBuffer> buffer_class(module, "Buffer", nb::type_slots(kSlots.data()));
 }
 
+ExportedBuffer ExportSingleArrayBuffer(const Object& object) {
+  return {client::GetArrayBytes(object.arrays.front()), object.owner, object.writable};
+}
+
 std::vector<ExportedBuffer> ExportArrayBuffers(const Object& object) {
-  if (object.kind == PayloadKind::kArray) {
-    return {{client::GetArrayBytes(object.arrays.front()), object.owner, object.writable}};
-  }
   Result<std::vector<client::OwnedArray>> arrays = client::SeparateArrays(object);
   if (!arrays.ok()) RaiseError(arrays.status());
   std::vector<ExportedBuffer> buffers;
@@ -106,10 +107,10 @@ nb::object ExportPayload(const Object& object) {
   if (object.kind == PayloadKind::kBytes) {
     return nb::cast(ExportedBuffer{object.bytes, object.owner, object.writable});
   }
-  std::vector<ExportedBuffer> buffers = ExportArrayBuffers(object);
   if (object.kind == PayloadKind::kArray) {
-    return ExportArray(object.arrays.front(), std::move(buffers.front()));
+    return ExportArray(object.arrays.front(), ExportSingleArrayBuffer(object));
   }
+  std::vector<ExportedBuffer> buffers = ExportArrayBuffers(object);
   nb::list arrays;
   for (size_t index = 0; index < buffers.size(); ++index) {
     arrays.append(ExportArray(object.arrays[index], std::move(buffers[index])));

@@ -42,7 +42,8 @@ nb::object ExportText(const std::string& text);
 
 void BindExportedBuffer(nb::module_& module);
 
-// Returns one buffer for each of `object.arrays`.
+ExportedBuffer ExportSingleArrayBuffer(const Object& object);
+// Returns one buffer for each of the named arrays.
 std::vector<ExportedBuffer> ExportArrayBuffers(const Object& object);
 
 // Returns the argument of decode_payload in rostrum/_payload.py.

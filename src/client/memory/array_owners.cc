@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <span>
 #include <utility>
 
 #include "base/errors.h"
@@ -13,10 +14,8 @@ namespace {
 
 // A smaller array has too few whole pages.
 constexpr uint64_t kMinReleasedArrayBytes = 16 * kKiB;
-// One small array may keep a smaller object alive.
-constexpr uint64_t kMinSeparatedObjectBytes = 64 * kKiB;
-// The originals of copied arrays are freed with the next large array, unless they are this long.
-constexpr uint64_t kMinReleasedGapBytes = 256 * kKiB;
+// Adjacent small arrays are released together, in groups of about this size.
+constexpr uint64_t kArrayGroupBytes = 64 * kKiB;
 
 // All arrays of one call share this copy of the object's owner.
 using SharedOwner = std::shared_ptr<const void>;
@@ -71,12 +70,27 @@ Result<OwnedArray> CopyArrayBytes(ByteView bytes) {
   return OwnedArray{copy->bytes, std::move(copy->owner)};
 }
 
-// The arrays of a stored object follow each other in one allocation.
+bool IsSmallArray(const ArrayView& array) { return array.GetByteCount() < kMinReleasedArrayBytes; }
+
+// A few copies cost little, and a kept number then keeps no mapping of a large object.
 bool NeedsSmallArrayCopies(const Object& object) {
-  return object.writable && !object.arrays.empty() &&
-         ByteView(GetArrayBytes(object.arrays.front()).begin(),
-                  GetArrayBytes(object.arrays.back()).end())
-                 .size() >= kMinSeparatedObjectBytes;
+  uint64_t small_bytes = 0;
+  uint64_t large_bytes = 0;
+  for (const ArrayView& array : object.arrays) {
+    (IsSmallArray(array) ? small_bytes : large_bytes) += array.GetByteCount();
+  }
+  return object.writable && small_bytes <= kArrayGroupBytes && large_bytes >= kArrayGroupBytes;
+}
+
+// Returns the first of `arrays`, and the small ones after it if it is small too.
+std::span<const ArrayView> TakeArrayGroup(std::span<const ArrayView> arrays) {
+  size_t count = 1;
+  for (uint64_t size = arrays.front().GetByteCount();
+       IsSmallArray(arrays.front()) && count < arrays.size() && IsSmallArray(arrays[count]) &&
+       size < kArrayGroupBytes;) {
+    size += arrays[count++].GetByteCount();
+  }
+  return arrays.first(count);
 }
 
 }  // namespace
@@ -85,29 +99,24 @@ Result<std::vector<OwnedArray>> SeparateArrays(const Object& object) {
   GetProcessCleanup<ReleasedArrayStack>().CleanUp();
   std::vector<OwnedArray> arrays;
   arrays.reserve(object.arrays.size());
-  std::vector<std::shared_ptr<const void>> gap_owners;
   const auto owner = std::make_shared<const SharedOwner>(object.owner);
   const bool copies_small_arrays = NeedsSmallArrayCopies(object);
-  ByteView gap;  // The originals of the copied arrays since the last large one.
-  const auto extend_gap = [&](ByteView bytes) {
-    gap = gap.empty() ? bytes : ByteView(gap.data(), bytes.data() + bytes.size());
-  };
-  for (const ArrayView& array : object.arrays) {
-    const ByteView bytes = GetArrayBytes(array);
-    if (bytes.size() >= kMinReleasedArrayBytes) {
-      extend_gap(bytes);
-      arrays.push_back({bytes, CreateRangeOwner(owner, std::exchange(gap, {}))});
-    } else if (!copies_small_arrays) {
-      arrays.push_back({bytes, owner});
-    } else {
-      Result<OwnedArray> copy = CopyArrayBytes(bytes);
+  while (arrays.size() < object.arrays.size()) {
+    const auto rest = std::span(object.arrays).subspan(arrays.size());
+    if (copies_small_arrays && IsSmallArray(rest.front())) {
+      Result<OwnedArray> copy = CopyArrayBytes(GetArrayBytes(rest.front()));
       ROSTRUM_RETURN_IF_ERROR(copy);
       arrays.push_back(*std::move(copy));
-      extend_gap(bytes);
-      if (gap.size() >= kMinReleasedGapBytes) {
-        gap_owners.push_back(CreateRangeOwner(owner, std::exchange(gap, {})));
-      }
+      continue;
     }
+    // The arrays of a stored object follow each other in one allocation.
+    const std::span<const ArrayView> group = TakeArrayGroup(rest);
+    const ByteView last_bytes = GetArrayBytes(group.back());
+    const ByteView bytes(GetArrayBytes(group.front()).data(),
+                         last_bytes.data() + last_bytes.size());
+    const std::shared_ptr<const void> group_owner =
+        bytes.size() < kMinReleasedArrayBytes ? owner : CreateRangeOwner(owner, bytes);
+    for (const ArrayView& array : group) arrays.push_back({GetArrayBytes(array), group_owner});
   }
   return arrays;
 }

@@ -19,9 +19,9 @@ inline ByteView GetArrayBytes(const ArrayView& array) {
   return {static_cast<const std::byte*>(array.data), array.GetByteCount()};
 }
 
-// Returns the contents of each of `object.arrays`. The small arrays of a large, writable object are
-// copied. Once no copy of `object` is left, the pages of a released array are freed by the next
-// call, or after the idle time.
+// Returns the contents of each of `object.arrays`. Those of a few small arrays beside large ones
+// can be copies. Once no copy of `object` is left, the pages of a released array are freed by the
+// next call, or after the idle time.
 Result<std::vector<OwnedArray>> SeparateArrays(const Object& object);
 
 }  // namespace rostrum::client

@@ -17,7 +17,7 @@ SCRIPT = """
     client.flush()
 
     def interrupt_library(_, frame):
-        if frame.f_code.co_filename != interrupt_library.__code__.co_filename:
+        if frame.f_globals is not globals():
             raise KeyboardInterrupt
 
     signal.signal(signal.SIGALRM, interrupt_library)
