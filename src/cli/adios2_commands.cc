@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
 #include <pwd.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -12,6 +13,7 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/scope_exit.h"
+#include "base/trusted_files.h"
 #include "cli/commands.h"
 #include "launch/process.h"
 
@@ -125,6 +127,7 @@ Status CompileLibrary(const std::vector<std::string>& arguments,
     return MakeError(ErrorCode::kIoError, "cannot compile the engine; CXX selects the compiler: {}",
                      result.status().message());
   }
+  if (chmod(temporary.c_str(), S_IRWXU) != 0) return MakeSystemError("chmod " + temporary);
   if (rename(temporary.c_str(), output.c_str()) == 0) return {};
   return MakeSystemError("rename " + temporary);
 }
@@ -134,7 +137,8 @@ Status BuildEngine(const std::filesystem::path& prefix) {
   ROSTRUM_RETURN_IF_ERROR(version);
   const Result<EnginePaths> paths = FindEnginePaths();
   ROSTRUM_RETURN_IF_ERROR(paths);
-  std::filesystem::create_directories(paths->output_directory);
+  ROSTRUM_RETURN_IF_ERROR(PreparePrivateDirectory(paths->output_directory.parent_path()));
+  ROSTRUM_RETURN_IF_ERROR(PreparePrivateDirectory(paths->output_directory));
 
   const std::filesystem::path libraries = paths->installation / ROSTRUM_LIBRARY_DIRECTORY;
   std::vector<std::string> arguments{"-std=c++17",
@@ -163,17 +167,32 @@ Status BuildEngine(const std::filesystem::path& prefix) {
   return {};
 }
 
+// Refuses libraries that another user may have written. Fails with kNotFound if none is built.
+Status CheckEngineDirectory(const std::filesystem::path& path) {
+  ROSTRUM_RETURN_IF_ERROR(OpenPrivateDirectory(path.parent_path()));
+  const Result<FileDescriptor> directory = OpenPrivateDirectory(path);
+  ROSTRUM_RETURN_IF_ERROR(directory);
+  for (const auto& entry : std::filesystem::directory_iterator(path)) {
+    if (!entry.path().filename().string().starts_with(kEngineFilePrefix)) continue;
+    if (entry.path().extension() != ".so") continue;  // A build may be running.
+    ROSTRUM_RETURN_IF_ERROR(OpenTrustedFileAt(*directory, entry.path(), O_RDONLY));
+  }
+  return OpenTrustedFileAt(*directory, path / kPreloadFileName, O_RDONLY).status();
+}
+
 // Replaces this process, so that signals, standard input and the exit code are the command's own.
 Status ExecuteWithEngine(std::vector<std::string> command,
                          const std::vector<std::string>& replaced_types) {
   const Result<EnginePaths> paths = FindEnginePaths();
   ROSTRUM_RETURN_IF_ERROR(paths);
-  std::string preload = paths->output_directory / kPreloadFileName;
-  if (!std::filesystem::exists(preload)) {
+  const Status status = CheckEngineDirectory(paths->output_directory);
+  if (status.code() == ErrorCode::kNotFound) {
     return MakeError(ErrorCode::kNotFound,
                      "{:?} has no engine; run `rostrum adios2 build --prefix ADIOS2_PREFIX`",
                      paths->output_directory.string());
   }
+  ROSTRUM_RETURN_IF_ERROR(status);
+  std::string preload = paths->output_directory / kPreloadFileName;
   const std::string other_libraries = GetEnvironmentValue("LD_PRELOAD");
   if (other_libraries.find(preload) != std::string::npos) {
     preload = other_libraries;

@@ -1,19 +1,8 @@
-"""`rostrum adios2 run` preloads a library that another user has written, into the whole command.
-
-Trigger: XDG_CACHE_HOME is on a shared filesystem, as docs/adios2.md requires. Either the owner has
-the umask 002, with which `adios2 build` lets its group write the directories and libraries, or
-another user has created `rostrum/adios2-CHECKSUM` there first. That name is the same for all users
-of one installation, and the error of `adios2 run` prints it.
-
-Cause: `BuildEngine` (src/cli/adios2_commands.cc) calls `create_directories` and leaves the modes
-to the umask. `ExecuteWithEngine` checks only that `preload.so` exists, and `LoadEngine`
-(src/adios2_engine/preload.c) only that the engine does.
-
-ROSTRUM_TEST_ADIOS2_PREFIX names an installation of ADIOS2 2.11 or 2.12 that all users can read.
-"""
+"""`rostrum adios2 run` loads no library that another user can have written."""
 
 import os
 import re
+from pathlib import Path
 
 import pytest
 
@@ -44,34 +33,29 @@ def find_engine_directory(user):
     return re.search(r'"(.*)" has no engine', error)[1]
 
 
-def check_library_is_not_loaded(owner):
+def check_run_is_refused(owner, path):
     result = owner.run_cli("adios2", "run", "--", "true", check=False)
     assert MESSAGE not in result.stderr
+    assert f'"{path}"' in result.stderr
+    assert result.returncode != 0
 
 
-def check_built_engine_is_private(directory, umask):
-    if not (prefix := os.environ.get("ROSTRUM_TEST_ADIOS2_PREFIX")):
-        pytest.skip("needs ROSTRUM_TEST_ADIOS2_PREFIX")
-    scratch = create_shared_directory(directory)
-    owner = User(OWNER_UID, umask, XDG_CACHE_HOME=scratch / "owner/cache")
-    other = User(OTHER_UID, XDG_CACHE_HOME=scratch / "owner/cache")
-    owner.run_program("mkdir", "-p", "-m755", scratch / "owner", scratch / "owner/cache")
-    engine_directory = find_engine_directory(other)
-    owner.run_cli("adios2", "build", "--prefix", prefix)
-    library = compile_library(directory)
-    other.run_program("cp", library, f"{engine_directory}/preload.so", check=False)
-    check_library_is_not_loaded(owner)
+@pytest.mark.parametrize("name", ["preload.so", "engine-2.12.so"])
+@pytest.mark.parametrize(("uid", "mode"), [(OTHER_UID, 0o755), (OWNER_UID, 0o775)])
+def test_library_that_another_user_can_write_is_refused(disk_directory, name, uid, mode):
+    owner = User(OWNER_UID, "077", XDG_CACHE_HOME=create_shared_directory(disk_directory))
+    directory = Path(find_engine_directory(owner))
+    script = 'mkdir -p "$2" && cp "$1" "$2/preload.so" && cp "$1" "$2/engine-2.12.so"'
+    owner.run_script(script, compile_library(disk_directory), directory)
+    assert MESSAGE in owner.run_cli("adios2", "run", "--", "true").stderr
+    os.chown(directory / name, uid, -1)
+    (directory / name).chmod(mode)
+    check_run_is_refused(owner, directory / name)
 
 
-@pytest.mark.xfail(strict=False)
-def test_group_cannot_replace_the_built_library(disk_directory):
-    check_built_engine_is_private(disk_directory, umask="002")
-
-
-@pytest.mark.xfail(strict=False)
 def test_directory_of_another_user_is_refused(disk_directory):
     scratch = create_shared_directory(disk_directory)
     other = User(OTHER_UID, gid=OTHER_UID, XDG_CACHE_HOME=scratch)
     script = 'mkdir -p "$2" && cp "$1" "$2/preload.so"'
     other.run_script(script, compile_library(disk_directory), find_engine_directory(other))
-    check_library_is_not_loaded(User(OWNER_UID, "077", XDG_CACHE_HOME=scratch))
+    check_run_is_refused(User(OWNER_UID, "077", XDG_CACHE_HOME=scratch), scratch / "rostrum")
