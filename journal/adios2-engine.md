@@ -34,7 +34,7 @@ version. The preloaded library therefore needs only libc. It interposes the cons
 | Only rank 0 of a reader subscribes | With a subscription for each rank, a rollback or a timeout could give the ranks different steps. |
 | A step is acknowledged at the next `BeginStep` | Readers call `EndStep` to complete their gets, and compute afterwards. A crash there would lose the step. |
 | `Write` rolls back instead of deleting the stream | A running reader keeps its subscription. |
-| `Append` reads the newest complete step from the run record | `begin_run` fails once all steps are consumed. `keep_steps=1` would avoid that, but keep one step of every stream forever. |
+| `Append` begins its run with `max_kept_step` ([adios2-open-and-unread-steps.md](adios2-open-and-unread-steps.md)) | A plain `begin_run` fails once all steps are consumed. `keep_steps=1` would avoid that, but keep one step of every stream forever. |
 | A stream is named by the absolute path | WarpX calls every diagnostic `openpmd`, in different directories. |
 | A reader waits if the stream is closed and consumed | Otherwise the reader of a second job, started before its writer, would end at once with no data. |
 

@@ -10,6 +10,8 @@ namespace rostrum::adios2_engine {
 
 // The library's virtual table of core::Engine, with its header.
 extern const VirtualFunction kBaseTable[] __asm__("_ZTVN6adios24core6EngineE");
+// The same of helper::CommImplDummy, the communicator of a single process.
+extern const VirtualFunction kCommunicatorTable[] __asm__("_ZTVN6adios26helper13CommImplDummyE");
 
 namespace {
 
@@ -20,10 +22,10 @@ void RequireMatch(bool is_equal, const std::string& subject) {
                            ", so the engine cannot use it");
 }
 
-bool HasSymbolName(VirtualFunction function, const std::string& name) {
+bool HasSymbolName(VirtualFunction function, const std::string& type, const std::string& name) {
   Dl_info symbol{};
   return dladdr(reinterpret_cast<void*>(function), &symbol) != 0 && symbol.dli_sname != nullptr &&
-         std::string(symbol.dli_sname).find("Engine" + std::to_string(name.size()) + name) !=
+         std::string(symbol.dli_sname).find(type + std::to_string(name.size()) + name) !=
              std::string::npos;
 }
 
@@ -61,8 +63,10 @@ VirtualTable::VirtualTable() {
                                     {slot::kGet, "DoGetSync"},
                                     {slot::kClose + 1, "DestructorClose"},
                                     {slot::kCountSteps, "DoSteps"}}) {
-    RequireMatch(HasSymbolName(GetSlots()[index], name), std::string("the index of ") + name);
+    RequireMatch(HasSymbolName(GetSlots()[index], "Engine", name), std::string("the index of ") + name);
   }
+  RequireMatch(HasSymbolName(kCommunicatorTable[kHeaderSize + slot::kAllGather], "Dummy", "Allgather"),
+               "the index of Allgather");
 }
 
 void VerifyAbi(adios2::core::Engine& engine, adios2::core::IO& io) {
@@ -71,6 +75,19 @@ void VerifyAbi(adios2::core::Engine& engine, adios2::core::IO& io) {
   RequireMatch(engine.io == &io && engine.BetweenStepPairs(), "the layout of engines");
   engine.is_in_step = false;
   VerifyVariableLayout(io);
+}
+
+// Comm's own collectives are templates, whose instances only some builds of the library export.
+std::string AllGatherBytes(const adios2::helper::Comm& communicator, char value) {
+  using AllGather = void (*)(const void* self, const void* input, size_t input_count,
+                             int input_type, void* output, size_t output_count, int output_type,
+                             const std::string& hint);
+  constexpr int kCharType = 1;
+  std::string values(communicator.Size(), '\0');
+  reinterpret_cast<AllGather>((*communicator.implementation)[slot::kAllGather])(
+      communicator.implementation, &value, 1, kCharType, values.data(), 1, kCharType,
+      "in the engine rostrum");
+  return values;
 }
 
 }  // namespace rostrum::adios2_engine

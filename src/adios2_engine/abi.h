@@ -55,6 +55,9 @@ constexpr size_t kGetSpanData = kClose + 2 + 3 * kTypeCount + 3;
 constexpr size_t kCountSteps = kGetSpanData + kSpanTypeCount;
 constexpr size_t kSlotCount = kCountSteps + 2;
 
+// In the virtual table of helper::CommImpl.
+constexpr size_t kAllGather = 11;
+
 }  // namespace slot
 }  // namespace rostrum::adios2_engine
 
@@ -72,8 +75,7 @@ class Comm {
   template <typename T>
   T BroadcastValue(const T& value, int root_rank) const;
 
- private:
-  void* unused_;
+  const rostrum::adios2_engine::VirtualFunction* const* implementation;  // A CommImpl.
 };
 
 }  // namespace adios2::helper
@@ -235,6 +237,9 @@ class VirtualTable {
 
 // Throws std::runtime_error if the loaded library has other layouts than this file.
 void VerifyAbi(adios2::core::Engine& engine, adios2::core::IO& io);
+
+// Collective. Returns the `value` of each rank.
+std::string AllGatherBytes(const adios2::helper::Comm& communicator, char value);
 
 inline const adios2::helper::Comm& GetCommunicator(const adios2::core::Engine& engine) {
   return reinterpret_cast<const adios2::helper::Comm&>(engine.communicator_storage);

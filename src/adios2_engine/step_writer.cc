@@ -15,6 +15,9 @@ using adios2::core::VariableBase;
 // BP5 copies smaller deferred blocks at once, so programs that reuse their memory too early work.
 constexpr size_t kMinBorrowedBytes = 4 << 20;
 
+// EndStep and Close begin with an exchange of these, so ranks in different calls notice that.
+enum WriterCall : char { kEndsStep, kClosesInStep, kClosesBetweenSteps, kClosesWithAttributes };
+
 // Ignores NaN. The independent lanes let the compiler use vector instructions.
 template <typename T>
 void ComputeMinMax(const MemoryBox& memory, BlockRecord& block) {
@@ -190,6 +193,11 @@ void StepWriter::CollectAttributes() {
 }
 
 void StepWriter::PutVersion() {
+#ifdef ADIOS2_HAVE_DERIVED_VARIABLE
+  if (!engine_.io->GetDerivedVariables().empty()) {
+    connection_.ThrowError("the engine does not support derived variables");
+  }
+#endif
   struct Geometry {
     std::string dtype;
     adios2::Dims start;
@@ -230,7 +238,7 @@ void StepWriter::PutVersion() {
 
   const rostrum_payload payload{ROSTRUM_NAMED_ARRAYS, nullptr, 0, arrays.data(), arrays.size()};
   rostrum_put_options options = ROSTRUM_PUT_OPTIONS_INIT;
-  options.step = step_;
+  options.step = next_step_;
   options.run = run_.id;
   options.blocks = blocks.data();
   rostrum_client* client = connection_.client();
@@ -249,17 +257,12 @@ void StepWriter::PutVersion() {
   rostrum_free_future(future);
 }
 
-void StepWriter::EndStep() {
-  if (!engine_.is_in_step) connection_.ThrowError("EndStep was called without BeginStep");
+// No rank returns before all have put, so none can fill the space with incomplete steps.
+void StepWriter::PutStep() {
   engine_.is_in_step = false;
   has_failed_ = true;
-#ifdef ADIOS2_HAVE_DERIVED_VARIABLE
-  if (!engine_.io->GetDerivedVariables().empty()) {
-    connection_.ThrowError("the engine does not support derived variables");
-  }
-#endif
   CollectAttributes();
-  PutVersion();
+  connection_.RunOnAllRanks([&] { PutVersion(); });
   has_failed_ = false;
   ++next_step_;
   metadata_ = {};
@@ -269,13 +272,42 @@ void StepWriter::EndStep() {
   used_buffer_count_ = 0;
 }
 
+void StepWriter::CheckAllRanksJoinStep(const std::string& calls) {
+  const size_t idle_rank = calls.find_first_of({kClosesBetweenSteps, kClosesWithAttributes});
+  // As with BP5, Close contributes to a first step. To a later one, the rank would add no data,
+  // although it may only have left its loop early.
+  if (next_step_ == 0 || idle_rank == std::string::npos ||
+      calls.find(kEndsStep) == std::string::npos) {
+    return;
+  }
+  engine_.is_in_step = false;
+  has_failed_ = true;
+  connection_.ThrowError("rank " + std::to_string(idle_rank) + " has called Close instead of step " +
+                         std::to_string(next_step_));
+}
+
+void StepWriter::EndStep() {
+  if (!engine_.is_in_step) connection_.ThrowError("EndStep was called without BeginStep");
+  CheckAllRanksJoinStep(AllGatherBytes(connection_.communicator(), kEndsStep));
+  PutStep();
+}
+
 void StepWriter::Close() {
   // The stream stays open, so that no reader takes the failure for its end.
   if (has_failed_) return;
-  if (engine_.is_in_step) EndStep();
+  while (true) {
+    WriterCall call = kClosesBetweenSteps;
+    if (next_step_ == 0 && !engine_.io->GetAttributes().empty()) call = kClosesWithAttributes;
+    if (engine_.is_in_step) call = kClosesInStep;
+    const std::string calls = AllGatherBytes(connection_.communicator(), call);
+    if (calls.find_first_not_of(kClosesBetweenSteps) == std::string::npos) break;
+    CheckAllRanksJoinStep(calls);
+    PutStep();
+  }
   has_failed_ = true;
-  connection_.CheckStatus(rostrum_flush_puts(connection_.client(), ROSTRUM_NO_TIMEOUT));
-  connection_.communicator().Barrier("in Close");
+  connection_.RunOnAllRanks([&] {
+    connection_.CheckStatus(rostrum_flush_puts(connection_.client(), ROSTRUM_NO_TIMEOUT));
+  });
   connection_.RunOnRoot([&] {
     EndWriterRun(connection_, run_);
     return std::string();

@@ -44,6 +44,10 @@ class StepWriter {
   void CopyBlock(PendingBlock& block);
   void CollectAttributes();
   void PutVersion();
+  // Collective. Either every rank has put its version, or every rank throws.
+  void PutStep();
+  // `calls` has the WriterCall of each rank.
+  void CheckAllRanksJoinStep(const std::string& calls);
 
   adios2::core::Engine& engine_;
   const StreamConnection connection_;
@@ -52,7 +56,7 @@ class StepWriter {
   WriterRun run_;
   int64_t step_ = 0;
   int64_t next_step_ = 0;
-  bool has_failed_ = false;
+  bool has_failed_ = false;  // Equal on all ranks, which then make no further collective call.
   RankMetadata metadata_;
   std::vector<PendingBlock> blocks_;
   std::set<std::string> variables_with_spans_;

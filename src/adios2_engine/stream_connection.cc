@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <exception>
 #include <filesystem>
 #include <sstream>
 #include <stdexcept>
@@ -101,11 +102,13 @@ StreamConnection::StreamConnection(const adios2::core::IO& io, const std::string
     const std::optional<std::string> stream = parameters_.GetText("Stream");
     return stream ? *stream : ConvertToStreamName(file_name);
   });
-  rostrum_client* client = nullptr;
-  CheckStatus(rostrum_connect(parameters_.GetText("Space").value_or("").c_str(),
-                              parameters_.GetText("Node").value_or("").c_str(),
-                              timeout_ < 0 ? kDefaultConnectTimeoutSeconds : timeout_, &client));
-  client_.reset(client);
+  RunOnAllRanks([&] {
+    rostrum_client* client = nullptr;
+    CheckStatus(rostrum_connect(parameters_.GetText("Space").value_or("").c_str(),
+                                parameters_.GetText("Node").value_or("").c_str(),
+                                timeout_ < 0 ? kDefaultConnectTimeoutSeconds : timeout_, &client));
+    client_.reset(client);
+  });
 }
 
 void StreamConnection::ThrowError(const std::string& problem) const {
@@ -130,6 +133,22 @@ std::string StreamConnection::RunOnRoot(const std::function<std::string()>& func
   message = communicator_.BroadcastValue(message, 0);
   if (message.front() == kErrorTag) throw std::runtime_error(message.substr(1));
   return message.substr(1);
+}
+
+void StreamConnection::RunOnAllRanks(const std::function<void()>& function) const {
+  std::exception_ptr own_error;
+  std::string message;
+  try {
+    function();
+  } catch (const std::exception& error) {
+    own_error = std::current_exception();
+    message = error.what();
+  }
+  const size_t failed_rank = AllGatherBytes(communicator_, own_error ? 1 : 0).find(char{1});
+  if (failed_rank == std::string::npos) return;
+  message = communicator_.BroadcastValue(message, static_cast<int>(failed_rank));
+  if (own_error) std::rethrow_exception(own_error);
+  throw std::runtime_error(message + " (on rank " + std::to_string(failed_rank) + ")");
 }
 
 UniqueHandle<rostrum_stream_info> StreamConnection::FindStream() const {

@@ -49,6 +49,8 @@ class StreamConnection {
   void CheckStatus(rostrum_status status) const;
   // Collective. Runs `function` on rank 0, and gives every rank its result or its exception.
   std::string RunOnRoot(const std::function<std::string()>& function) const;
+  // Collective. Runs `function` on every rank. If it throws on any rank, this throws on all.
+  void RunOnAllRanks(const std::function<void()>& function) const;
   // Returns null if the stream does not exist.
   UniqueHandle<rostrum_stream_info> FindStream() const;
 

@@ -1,111 +1,132 @@
 #include "adios2_engine/writer_run.h"
 
 #include <algorithm>
+#include <limits>
+#include <set>
 #include <sstream>
 #include <vector>
+
+#include "adios2_engine/deadline.h"
+#include "adios2_engine/engine_calls.h"
 
 namespace rostrum::adios2_engine {
 namespace {
 
-struct StreamProgress {
-  int64_t run = 0;
-  int64_t step_count = 0;  // Including the retired ones.
-};
+using GroupSet = std::set<std::string>;
 
-StreamProgress ReadProgress(const StreamConnection& connection) {
-  StreamProgress progress;
-  int64_t newest_step = 0;
-  connection.CheckStatus(rostrum_get_run(connection.client(), connection.stream().c_str(),
-                                         connection.timeout(), &progress.run, &newest_step));
-  progress.step_count = newest_step == ROSTRUM_NONE ? 0 : newest_step + 1;
-  return progress;
+GroupSet ParseGroups(std::string text) {
+  std::replace(text.begin(), text.end(), ',', ' ');
+  std::istringstream input(text);
+  GroupSet groups;
+  for (std::string group; input >> group;) groups.insert(group);
+  return groups;
 }
 
-// An existing stream keeps its options, except for the groups that ReaderGroups lists.
-void OpenStream(const StreamConnection& connection) {
-  const std::optional<std::string> group_list = connection.parameters().GetText("ReaderGroups");
-  std::string words = group_list.value_or(kDefaultReaderGroup);
-  std::replace(words.begin(), words.end(), ',', ' ');
-  std::istringstream input(words);
-  std::vector<std::string> groups;
-  for (std::string group; input >> group;) groups.push_back(group);
-  std::vector<const char*> group_names;
-  for (const std::string& group : groups) group_names.push_back(group.c_str());
+GroupSet ListGroups(const rostrum_stream_options& options) {
+  return {options.until_consumed, options.until_consumed + options.group_count};
+}
 
-  rostrum_client* client = connection.client();
-  const char* stream = connection.stream().c_str();
+// Creates the stream if it is absent. An existing stream keeps its other options.
+void SetGroups(const StreamConnection& connection, const GroupSet& groups) {
   const UniqueHandle<rostrum_stream_info> info = connection.FindStream();
+  if (info && ListGroups(*info->options) == groups) return;
+  std::vector<const char*> names;
+  for (const std::string& group : groups) names.push_back(group.c_str());
   rostrum_stream_options options = ROSTRUM_STREAM_OPTIONS_INIT;
   if (info) options = *info->options;
-  options.until_consumed = group_names.data();
-  options.group_count = group_names.size();
-  if (!info) {
-    connection.CheckStatus(rostrum_create_stream(client, stream, &options, connection.timeout()));
-    return;
-  }
-  if (group_list) {
-    options.force = 1;
-    connection.CheckStatus(rostrum_update_stream(client, stream, &options, connection.timeout()));
-  }
-  if (info->is_closed != 0) {
-    connection.CheckStatus(rostrum_reopen_stream(client, stream, connection.timeout()));
+  options.until_consumed = names.data();
+  options.group_count = names.size();
+  connection.CheckStatus((info ? rostrum_update_stream : rostrum_create_stream)(
+      connection.client(), connection.stream().c_str(), &options, connection.timeout()));
+}
+
+void WaitUntilConsumed(const StreamConnection& connection, const GroupSet& groups, bool appends,
+                       const Deadline& deadline) {
+  const std::string& stream = connection.stream();
+  for (const std::string& group : groups) {
+    const bool is_consumed = deadline.WaitUntil([&] {
+      uint64_t version_count = 0;
+      connection.CheckStatus(rostrum_engine_count_unread_versions(
+          connection.client(), stream.c_str(), group.c_str(), connection.timeout(),
+          &version_count));
+      return version_count == 0;
+    });
+    if (is_consumed) continue;
+    connection.ThrowError(
+        "reader group \"" + group + "\" has not read all steps within OpenTimeoutSecs, and " +
+        (appends ? "ReaderGroups omits it; list it, or discard its unread steps with `rostrum "
+                   "stream update " + stream + " --remove-group " + group + " --force`"
+                 : "Mode::Write would discard them; use Mode::Append, or discard them with "
+                   "`rostrum stream delete " + stream + "`"));
   }
 }
 
-void RetireFromStep(const StreamConnection& connection, int64_t step) {
-  connection.CheckStatus(rostrum_retire_after_step(
-      connection.client(), (connection.stream() + "/*").c_str(), step - 1, connection.timeout()));
+// Keeps the complete steps below `step_count`, also consumed and lost ones. `previous_run` may be
+// ROSTRUM_NONE.
+WriterRun BeginRunAfterSteps(const StreamConnection& connection, int64_t step_count,
+                             int64_t previous_run) {
+  rostrum_run_options options = ROSTRUM_RUN_OPTIONS_INIT;
+  options.previous_run = previous_run;
+  options.max_kept_step = step_count - 1;
+  int64_t run = 0;
+  int64_t last_step = 0;
+  connection.CheckStatus(rostrum_begin_run_with_options(
+      connection.client(), connection.stream().c_str(), connection.communicator().Size(), &options,
+      connection.timeout(), &run, &last_step));
+  return {run, last_step == ROSTRUM_NONE ? 0 : last_step + 1};
 }
 
 // AppendAfterSteps means what it does for BP5: the number of steps to keep, or if it is negative,
 // -1 minus the number to discard.
-int64_t ChooseAppendStep(std::optional<int64_t> append_after_steps,
-                         const StreamProgress& progress) {
-  const int64_t kept_count = append_after_steps.value_or(-1);
-  if (kept_count < 0) return std::max<int64_t>(progress.step_count + kept_count + 1, 0);
-  // A run that follows consumed steps, and ends before its own first one, leaves no count.
-  const bool is_count_unknown = progress.step_count == 0 && progress.run != 0;
-  return is_count_unknown ? kept_count : std::min(kept_count, progress.step_count);
+int64_t ChooseAppendStep(int64_t append_after_steps, int64_t step_count) {
+  return append_after_steps < 0 ? std::max<int64_t>(step_count + append_after_steps + 1, 0)
+                                : std::min(append_after_steps, step_count);
 }
 
 }  // namespace
 
 WriterRun BeginWriterRun(const StreamConnection& connection, bool appends) {
-  const auto append_after_steps = connection.parameters().GetInteger("AppendAfterSteps");
-  OpenStream(connection);
-  StreamProgress progress = ReadProgress(connection);
-  std::optional<int64_t> first_step;
-  if (!appends) {
-    first_step = 0;
-    if (progress.run != 0) RetireFromStep(connection, 0);
+  const Deadline deadline(connection.open_timeout());
+  const int64_t append_after_steps =
+      connection.parameters().GetInteger("AppendAfterSteps").value_or(-1);
+  const std::optional<std::string> group_list = connection.parameters().GetText("ReaderGroups");
+  const UniqueHandle<rostrum_stream_info> info = connection.FindStream();
+  const GroupSet old_groups = info ? ListGroups(*info->options) : GroupSet();
+  const GroupSet new_groups =
+      info && !group_list ? old_groups : ParseGroups(group_list.value_or(kDefaultReaderGroup));
+  if (!info) SetGroups(connection, new_groups);
+
+  GroupSet affected_groups;  // They would lose their unread steps.
+  for (const std::string& group : old_groups) {
+    if (!appends || (append_after_steps != 0 && new_groups.count(group) == 0))
+      affected_groups.insert(group);
   }
-  // The earlier writer may complete further steps until the first call has fenced it.
-  while (true) {
-    int64_t run = 0;
-    int64_t resume_step = 0;
-    const rostrum_status status = rostrum_begin_run(
-        connection.client(), connection.stream().c_str(), connection.communicator().Size(),
-        connection.timeout(), &run, &resume_step);
-    const bool is_consumed = status == ROSTRUM_RETIRED;
-    if (is_consumed) {
-      progress = ReadProgress(connection);
-    } else {
-      connection.CheckStatus(status);
-      progress.step_count = resume_step == ROSTRUM_NONE ? 0 : resume_step + 1;
-    }
-    if (!first_step) first_step = ChooseAppendStep(append_after_steps, progress);
-    if (!is_consumed && progress.step_count <= *first_step) return {run, *first_step};
-    // A run starts only from a readable step, or from none.
-    RetireFromStep(connection, is_consumed ? 0 : *first_step);
-  }
+  // The first wait lets Open fail without fencing a running writer. The second covers the steps
+  // that this writer has completed before the fence.
+  WaitUntilConsumed(connection, affected_groups, appends, deadline);
+  WriterRun run = BeginRunAfterSteps(connection, std::numeric_limits<int64_t>::max(), ROSTRUM_NONE);
+  WaitUntilConsumed(connection, affected_groups, appends, deadline);
+
+  // A waiting reader proceeds once the stream is open, or has no step, so its group comes first.
+  // The earlier writer may have closed the stream until the fence.
+  GroupSet all_groups = new_groups;
+  all_groups.insert(old_groups.begin(), old_groups.end());
+  if (info && group_list) SetGroups(connection, all_groups);
+  connection.CheckStatus(rostrum_reopen_stream(connection.client(), connection.stream().c_str(),
+                                               connection.timeout()));
+  const int64_t first_step = appends ? ChooseAppendStep(append_after_steps, run.first_step) : 0;
+  if (first_step < run.first_step) run.id = BeginRunAfterSteps(connection, first_step, run.id).id;
+  if (all_groups != new_groups) SetGroups(connection, new_groups);
+  return {run.id, first_step};
 }
 
 void EndWriterRun(const StreamConnection& connection, const WriterRun& run) {
-  if (ReadProgress(connection).run != run.id) {
+  const rostrum_status status = rostrum_engine_close_run(
+      connection.client(), connection.stream().c_str(), run.id, connection.timeout());
+  if (status == ROSTRUM_FENCED) {
     connection.ThrowError("another writer has opened the stream, or it was deleted");
   }
-  connection.CheckStatus(
-      rostrum_close_stream(connection.client(), connection.stream().c_str(), connection.timeout()));
+  connection.CheckStatus(status);
 }
 
 }  // namespace rostrum::adios2_engine

@@ -10,6 +10,7 @@
 #include "client/pattern_check.h"
 #include "client/version_scans.h"
 #include "protocol/names.h"
+#include "protocol/run_messages.h"
 #include "protocol/stream_messages.h"
 
 namespace rostrum {
@@ -74,12 +75,21 @@ void RenewClocks(std::vector<ShardClock> current_clocks, Duration remaining_call
   clocks = std::move(current_clocks);
 }
 
+// Each attempt checks `required_run` after it has learned its `known_change_count`.
 Status SendStreamChange(Client::Impl& impl, std::string_view stream, session::StreamChange change,
-                        client::CallContext& context) {
+                        std::optional<RunId> required_run, client::CallContext& context) {
   session::ChangeStreamRequest request{.id = impl.GetSession()->put_sequencer.CreateId(),
                                        .stream = std::string(stream),
                                        .change = std::move(change)};
   while (true) {
+    if (required_run) {
+      const Result<RunState> state = impl.Call(session::GetRunRequest{request.stream}, context);
+      ROSTRUM_RETURN_IF_ERROR(state);
+      if (state->run.id != required_run) {
+        return MakeError(ErrorCode::kFenced, "stream {:?} is in run {}, not in run {}", stream,
+                         state->run.id, *required_run);
+      }
+    }
     const Result<session::ChangeStreamReply> reply = impl.Call(request, context);
     if (!reply.ok() || !reply->retry_change_count) return reply.status();
     request.known_change_count = *reply->retry_change_count;
@@ -87,13 +97,14 @@ Status SendStreamChange(Client::Impl& impl, std::string_view stream, session::St
 }
 
 Status ChangeStream(Client::Impl& impl, std::string_view stream,
-                    const session::StreamChange& change, const CallOptions& call) {
+                    const session::StreamChange& change, const CallOptions& call,
+                    std::optional<RunId> required_run = std::nullopt) {
   ROSTRUM_RETURN_IF_ERROR(ValidateStreamName(stream));
   client::CallContext context(call);
   const auto is_in_stream = [&](std::string_view name, std::optional<int64_t> /*step*/) {
     return GetStreamName(name) == stream;
   };
-  const auto send_change = [&] { return SendStreamChange(impl, stream, change, context); };
+  const auto send_change = [&] { return SendStreamChange(impl, stream, change, required_run, context); };
   if (std::holds_alternative<session::StreamDeletion>(change)) {
     return RemoveAfterEarlierPuts(impl, is_in_stream, context, send_change);
   }
@@ -212,6 +223,11 @@ Status client::NameStateAccess::ChangeStream(Client& client, std::string_view st
                                              const session::StreamChange& change,
                                              const CallOptions& call) {
   return rostrum::ChangeStream(*client.impl_, stream, change, call);
+}
+
+Status client::NameStateAccess::CloseRun(Client& client, std::string_view stream, RunId run,
+                                         const CallOptions& call) {
+  return rostrum::ChangeStream(*client.impl_, stream, session::StreamClosure{}, call, run);
 }
 
 Result<PutFuture> client::NameStateAccess::RestoreVersion(Client& client, std::string_view name,

@@ -30,6 +30,10 @@ struct NameStateAccess {
                                                const CallOptions& call);
   static Status ChangeStream(Client& client, std::string_view stream,
                              const session::StreamChange& change, const CallOptions& call);
+  // Like Client::CloseStream, but fails with kFenced unless `run` is the current run. A
+  // ReopenStream that follows the start of a later run always prevails.
+  static Status CloseRun(Client& client, std::string_view stream, RunId run,
+                         const CallOptions& call);
   // Like Client::PutAsync, for a version from an archive or a checkpoint. It fails if the
   // stream was deleted after `call_epoch`.
   static Result<PutFuture> RestoreVersion(Client& client, std::string_view name,

@@ -1,9 +1,11 @@
 """Runs programs with the ADIOS2 environments that `make test-adios2` has installed."""
 
 import contextlib
+import json
 import os
 import signal
 import subprocess
+import textwrap
 from pathlib import Path
 
 from harness import (
@@ -86,6 +88,21 @@ class Job:
     def is_running(self):
         return self._process.poll() is None
 
+    def read_records(self):
+        """Return the values that the program has passed to `print_record`."""
+        lines = self.read_log().splitlines()
+        return [json.loads(line[7:]) for line in lines if line.startswith("RECORD ")]
+
+    def wait_for_exit(self, timeout=60):
+        return self._process.wait(timeout)
+
+    def wait_for_records(self):
+        assert self.wait_for_exit() == 0, self.read_log()
+        return self.read_records()
+
+    def kill(self):
+        self._process.kill()
+
     def wait_for_success(self):
         assert self._process.wait(300) == 0, self.read_log()
         return self.read_log()
@@ -145,6 +162,26 @@ class Workspace:
     def start_script(self, script, *arguments, **options):
         python = self.installation.python
         return self.start_program(python, PROGRAM_DIRECTORY / script, *arguments, **options)
+
+    def start_python(self, source, rank_count=None, run_options=(), **options):
+        """Start `source` with the names of programs/snippet_support.py, which reads `options`."""
+        path = self.directory / f"program{len(self._jobs)}.py"
+        path.write_text((PROGRAM_DIRECTORY / "snippet_support.py").read_text() + textwrap.dedent(source))
+        command = [self.installation.python, "-m", "mpi4py", path, json.dumps(options)]
+        return self.start_program(*command, rank_count=rank_count, run_options=run_options)
+
+    def run_python(self, source, **options):
+        return self.start_python(source, **options).wait_for_records()
+
+    def create_file(self, name):
+        (self.directory / name).touch()
+
+    def wait_for_file(self, job, name):
+        def does_file_exist():
+            assert job.is_running(), job.read_log()
+            return (self.directory / name).exists()
+
+        wait_until(does_file_exist, 300, f"the file {name}")
 
     def read_outputs(self, name):
         """Return the lines that all ranks of an `exchange read` have printed."""

@@ -99,6 +99,7 @@ def test_append_continues_after_consumed_steps(workspace):
 
 def test_write_replaces_the_steps_of_an_earlier_job(workspace):
     workspace.run_exchange("write", "data.bp", 2, seed=1, steps=5)
+    read_stream(workspace, "earlier")
     workspace.run_exchange("write", "data.bp", 3, seed=2, steps=2)
     expected = read_through_bp5(workspace, ("write", 3, {"seed": 2, "steps": 2}))
     assert_same_lines(read_stream(workspace), expected)
@@ -143,7 +144,7 @@ def test_stream_without_steps_ends(workspace):
 def test_replaced_writer_is_fenced(workspace):
     old_writer = workspace.start_exchange("write", "data.bp", 1, pause_step=2, pause_file="pause")
     workspace.wait_for_pause(old_writer, "pause", 1)
-    workspace.run_exchange("write", "data.bp", 2, seed=2, steps=3)
+    workspace.run_exchange("append", "data.bp", 2, seed=2, steps=3, AppendAfterSteps=0)
     workspace.end_pause("pause")
     assert 'rostrum: "data.bp"' in old_writer.wait_for_failure()
     expected = read_through_bp5(workspace, ("write", 2, {"seed": 2, "steps": 3}))
