@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import _thread
+import sys
 import threading
 from collections.abc import Callable
 
@@ -12,7 +13,8 @@ def run_uninterrupted(function: Callable[[], None]) -> BaseException | None:
 
     Python runs signal handlers only in the main thread, so that thread waits for another.
     """
-    if threading.current_thread() is not threading.main_thread():
+    # No new thread runs during the interpreter's finalization.
+    if threading.current_thread() is not threading.main_thread() or sys.is_finalizing():
         function()
         return None
     outcomes: list[BaseException | None] = []
@@ -37,7 +39,8 @@ def run_uninterrupted(function: Callable[[], None]) -> BaseException | None:
             completion.acquire()
         except BaseException as error:
             if isinstance(error, RuntimeError) and "new thread" in str(error):
-                raise
+                function()  # Since Python 3.12, an exit handler cannot start a thread.
+                return None
             interrupt = interrupt or error
     if failure := outcomes.pop():
         raise failure

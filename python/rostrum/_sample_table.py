@@ -152,21 +152,25 @@ class SampleTable:
         batches = self._earlier_batches if is_late else self._current_batches
         keys = [key for key in batches.get(batch_id, []) if key[:2] in self._uncommitted_keys]
         entries = [(batch_id, key) for key in keys]
-        removals = map(self._uncommitted_keys.pop, {key[:2] for key in keys})
+        removals = map(
+            self._uncommitted_keys.pop, [key[:2] for key in keys], itertools.repeat(None)
+        )
         index = bisect.bisect(self._window, (batch_id,))
-        # A signal handler can raise only after a call, so these three take effect together.
-        self._window[index:index] = entries
-        self._late_keys += keys if is_late else []
-        list(removals)
-        batches.pop(batch_id, None)
+        # A signal handler, which may raise or commit, runs only after a call. So this is atomic.
+        if batch_id in batches:
+            del batches[batch_id]
+            self._window[index:index] = entries
+            self._late_keys += keys if is_late else []
+            list(removals)
 
     def _list_current_keys(self) -> Iterator[SampleKey]:
         """Yield the uncommitted samples of this epoch's batches."""
-        keys = itertools.chain.from_iterable(self._current_batches.values())
+        keys = itertools.chain.from_iterable(list(self._current_batches.values()))
         return (key for key in keys if key[:2] in self._uncommitted_keys)
 
     def _trim_window(self) -> None:
-        kept_count = 0 if self._has_stream_ended else self._window_size
-        leaving_count = max(len(self._window) - kept_count, 0)
-        self._due_acknowledgements.update((key, False) for _, key in self._window[:leaving_count])
-        del self._window[:leaving_count]
+        stop = None if self._has_stream_ended or self._window_size == 0 else -self._window_size
+        leaving_entries = self._window[:stop]
+        self._due_acknowledgements |= {key: False for _, key in leaving_entries}
+        if self._window[:stop] == leaving_entries:  # Unless a signal handler has committed.
+            del self._window[:stop]
