@@ -237,8 +237,8 @@ class BatchScheduler:
         table = self._sample_table
         if self._is_waiting:
             # The producer may wait for the capacity of omitted samples, and no batch, so no commit,
-            # comes until it continues. Only a loop that trains without commits keeps them.
-            if table.has_committed or table.batch_count == 0:
+            # comes until it continues. A loop that never commits must not retire anything.
+            if table.has_committed:
                 table.commit_skipped_keys()
                 self._flush_acknowledgements()
             time.sleep(_POLL_INTERVAL)

@@ -16,6 +16,8 @@ from rostrum.errors import InvalidArgumentError, NotFoundError
 
 # Beyond this effort, NumPy assumes that two strided arrays overlap.
 _MAX_OVERLAP_WORK: Any = 1000
+# More interleaved arrays, such as the columns of a matrix, are staged without comparing each pair.
+_MAX_COMPARED_ARRAY_COUNT = 16
 
 
 class Output(NamedTuple):
@@ -53,6 +55,8 @@ def _find_shared_arrays(arrays: list[NDArray[Any]]) -> set[int]:
     open_ranges: list[tuple[int, int]] = []  # (end address, index)
     for (start, end), index in sorted(zip(map(_get_byte_range, arrays), itertools.count())):
         open_ranges = [entry for entry in open_ranges if entry[0] > start]
+        if len(open_ranges) > _MAX_COMPARED_ARRAY_COUNT:
+            return set(range(len(arrays)))
         for _, other in open_ranges:
             if np.may_share_memory(arrays[index], arrays[other], _MAX_OVERLAP_WORK):
                 indexes |= {index, other}

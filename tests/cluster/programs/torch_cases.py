@@ -556,6 +556,11 @@ class DatasetTest(ClientTestCase):
             dataset.commit([batch_id])
         assert self.list_unacknowledged() == []
 
+    def test_loop_without_a_batch_or_a_commit_retires_nothing(self):
+        dataset = self.create_dataset(lambda _sample: None)
+        assert list_steps(dataset.load_batches(4, idle_timeout=1)) == []
+        assert self.list_unacknowledged() == list(range(24))
+
     def test_window_ignores_a_later_commit_of_the_same_samples(self):
         dataset = self.create_dataset(window=4, replay_count=0)
         batches = dataset.load_batches(4, idle_timeout=0)
