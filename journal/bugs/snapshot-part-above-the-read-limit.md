@@ -19,5 +19,5 @@ if no other member had one.
 
 **Cost.** None on the put and get paths. A transfer's timeout grows by 0.2 s for each MiB of a part.
 
-**Tests.** `test_large_snapshot_header_loses_the_shard.py`, `ShardStoredSizesTest.NoSnapshotPartGrowsWithTheNumberOfStreams`, `FileStorageTest.ReadsASnapshotPartOfAnySize`, and in
+**Tests.** `test_large_snapshot_header_loses_the_shard.py`, `test_damaged_snapshots_of_every_voter.py`, `ShardStoredSizesTest.NoSnapshotPartGrowsWithTheNumberOfStreams`, `FileStorageTest.ReadsASnapshotPartOfAnySize`, and in
 `HostTest`: `NewVoterReceivesASnapshotPartThatExceedsAFrame`, `CorruptSnapshotsAtAColdStartEraseNoLog` and `RebootstrapIgnoresALongerLogWithACorruptSnapshot`.

@@ -234,7 +234,7 @@ Task<> Member::ScrubFiles() {
   while (true) {
     co_await Sleep(context_.rpc.loop(), pause);
     if (is_stopped_) co_return;
-    if (!core_.HasLog() || snapshots_.IsRewritePending()) continue;
+    if (!core_.HasLog() || core_.is_snapshot_corrupt() || snapshots_.IsRewritePending()) continue;
     const TimePoint start_time = context_.GetTime();
     const Status status = co_await context_.storage.VerifyFiles(context_.group);
     pause = std::max(kScrubIntervalTimeouts * timeout,

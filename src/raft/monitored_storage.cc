@@ -71,9 +71,12 @@ Task<T> MonitoredStorage::MonitorOperation(Operation operation, Task<T> task, bo
       pending_operations_.emplace(pending_operations_.end(), loop_.GetTime(), operation);
   const ScopeExit remove_entry([&] { pending_operations_.erase(entry); });
   T result = co_await task;
-  const bool is_snapshot_replaced =
-      operation.second == OperationKind::kSnapshotRead && result.code() == ErrorCode::kNotFound;
-  if (result.ok() ? is_conclusive : !is_snapshot_replaced) RecordResult(operation, result.status());
+  // A snapshot that was replaced, or is corrupt, says nothing about the disk's other groups.
+  const bool concerns_only_snapshot =
+      operation.second == OperationKind::kSnapshotRead &&
+      (result.code() == ErrorCode::kNotFound || result.code() == ErrorCode::kCorruption);
+  if (result.ok() ? is_conclusive : !concerns_only_snapshot)
+    RecordResult(operation, result.status());
   co_return result;
 }
 

@@ -367,7 +367,8 @@ TEST_P(HostTest, CorruptSnapshotsAtAColdStartEraseNoLog) {
   CrashNodes(1, 5);
   SetSnapshotsCorrupt(1, 5, true);
   StartNodes(1, 5);
-  EXPECT_FALSE(WaitForLeader(seconds(30)));
+  EXPECT_FALSE(WaitForLeader(seconds(60)));
+  EXPECT_TRUE(GetStorageFault(1).ok()) << GetStorageFault(1).message();
   CrashNodes(1, 5);
   SetSnapshotsCorrupt(1, 5, false);
   StartNodes(1, 5);
