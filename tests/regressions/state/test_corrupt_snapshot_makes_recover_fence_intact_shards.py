@@ -36,9 +36,10 @@ def check_recovery_of_first_shard(cluster, damage_group):
     assert cluster.run_cli("init", *options, check=False).returncode != 0
 
     client = cluster.connect()
+    results = client.get_many(NAMES, timeout=8, return_errors=True)
     readable_names = [
         name
-        for name, result in zip(NAMES, client.get_many(NAMES, timeout=8, return_errors=True))
+        for name, result in zip(NAMES, results, strict=True)
         if not isinstance(result, Exception)
     ]
     assert readable_names
@@ -46,9 +47,9 @@ def check_recovery_of_first_shard(cluster, damage_group):
     errors = list(filter(None, (capture_error(client.get, name) for name in readable_names)))
     assert not errors, f"{len(errors)} of {len(readable_names)} names: {errors[0]}\n{output}"
     assert output.count("Recovered:") == 1, output
+    assert set(readable_names) <= {info.name for info in client.list("data/*")}
 
 
 def test_corrupt_snapshots_affect_only_their_shard(start_cluster):
     cluster = start_cluster(3, shards=2, failure_timeout="2s")
     check_recovery_of_first_shard(cluster, flip_snapshot_bit)
-    assert set(readable_names) <= {info.name for info in client.list("data/*")}
