@@ -98,6 +98,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Nodes that join a full space](joined-nodes-in-a-full-space.md)
 - [Merging underfilled blocks for a refused repair](block-merging.md)
 - [Capacity faults that remain](capacity-limits-that-remain.md)
+- [Admission by the space's totals: modeled, not built](admission-by-totals.md)
 - [Verifying small objects after a resume](verification-at-resume.md)
 
 ## Transfers (`transfer`)
