@@ -60,18 +60,25 @@ Status RemoveAfterEarlierPuts(Client::Impl& impl,
 
 // Prepares the next attempt of a rollback. If no shard has sent an event since `clocks` were read,
 // the rollback keeps their log times, and so still exempts the puts that have committed since.
-void RenewClocks(std::vector<ShardClock> current_clocks, Duration remaining_call_time,
-                 std::vector<ShardClock>& clocks) {
+// It fails if one of those had a sequence: once that has retired, the rollback would forget it.
+Status RenewClocks(std::vector<ShardClock> current_clocks, Duration remaining_call_time,
+                   std::vector<ShardClock>& clocks) {
   const bool has_same_holds =
       std::ranges::equal(clocks, current_clocks, {}, &ShardClock::hold_id, &ShardClock::hold_id);
   for (size_t index = 0; index < current_clocks.size(); ++index) {
     ShardClock& clock = current_clocks[index];
     clock.remaining_call_time = remaining_call_time;
     if (!has_same_holds) continue;
+    if (clock.admitted_put_count != clocks[index].admitted_put_count) {
+      return {ErrorCode::kUnavailable,
+              "the rollback had no effect: it was delayed until a later put with a sequence had "
+              "committed; repeat the call to retire that put too"};
+    }
     clock.applied_epoch = clocks[index].applied_epoch;
     clock.log_time = clocks[index].log_time;
   }
   clocks = std::move(current_clocks);
+  return {};
 }
 
 Status SendStreamChange(Client::Impl& impl, std::string_view stream, session::StreamChange change,
@@ -325,7 +332,8 @@ Status Client::RetireAfterStep(std::string_view pattern, int64_t step, const Cal
     for (RollbackScope scope{request.pattern, step};; ++scope.retry_count) {
       const auto clocks = connections.Call(session::ReadClocksRequest{.rollback = scope}, context);
       ROSTRUM_RETURN_IF_ERROR(clocks);
-      RenewClocks(clocks->message, context.GetRemainingTime(), request.clocks);
+      ROSTRUM_RETURN_IF_ERROR(
+          RenewClocks(clocks->message, context.GetRemainingTime(), request.clocks));
       Status status = connections.Call(request, context).status();
       if (status.code() != ErrorCode::kStaleSequence) return status;
     }

@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <string>
+#include <thread>
 
 #include "client/client_impl.h"
 #include "protocol/names.h"
@@ -12,6 +13,32 @@
 
 namespace rostrum {
 namespace {
+
+Status AddResumeStepNames(Client::Impl& impl, const std::string& stream, Run& run,
+                          client::CallContext& context) {
+  session::ListPublishersRequest request{stream, run.step.value()};
+  while (true) {
+    auto page = impl.Call(request, context);
+    ROSTRUM_RETURN_IF_ERROR(page);
+    std::ranges::move(page->names, std::back_inserter(run.names));
+    if (!page->next_cursor) return {};
+    request.cursor = std::move(*page->next_cursor);
+  }
+}
+
+// Only one of the concurrent callers succeeds in each round, so the others must spread out.
+Status SleepAfterConflict(uint32_t conflict_count, client::CallContext& context) {
+  constexpr uint32_t kMaxDoublingCount = 10;
+  const Duration max_delay =
+      std::chrono::milliseconds(1 << std::min(conflict_count, kMaxDoublingCount));
+  client::CallContext delay = context.WithDeadline(std::min(
+      context.deadline(), Clock::now() + Duration(client::GenerateRandomId() % max_delay.count())));
+  while (!delay.HasExpired()) {
+    std::this_thread::sleep_for(std::min(delay.GetRemainingTime(), client::kCheckInterval));
+    ROSTRUM_RETURN_IF_ERROR(context.CheckInterruption());
+  }
+  return {};
+}
 
 // The client reads the previous run itself, so a request that a frozen node sends late names a run
 // that is no longer the current one.
@@ -28,7 +55,7 @@ Result<Run> ReplaceRun(Client::Impl& impl, std::string_view stream, uint64_t nam
                           .loss_policy = options.loss_policy,
                           .max_kept_step = options.max_kept_step};
   client::CallContext context(call);
-  while (true) {
+  for (uint32_t conflict_count = 1;; ++conflict_count) {
     const Result<RunState> state = impl.Call(session::GetRunRequest{request.stream}, context);
     ROSTRUM_RETURN_IF_ERROR(state);
     if (previous_run && state->run.id != previous_run) {
@@ -41,11 +68,14 @@ Result<Run> ReplaceRun(Client::Impl& impl, std::string_view stream, uint64_t nam
     Result<std::optional<Run>> run = impl.Call(session::BeginRunRequest{request}, context);
     ROSTRUM_RETURN_IF_ERROR(run);
     if (*run) {
+      if ((*run)->step && (*run)->names.empty())
+        ROSTRUM_RETURN_IF_ERROR(AddResumeStepNames(impl, request.stream, **run, context));
       std::ranges::sort((*run)->names, [](const std::string& left, const std::string& right) {
         return strverscmp(left.c_str(), right.c_str()) < 0;
       });
       return std::move(**run);
     }
+    ROSTRUM_RETURN_IF_ERROR(SleepAfterConflict(conflict_count, context));
     if (context.HasExpired()) {
       return MakeError(ErrorCode::kUnavailable,
                        "another call replaced run {} of stream {:?} before the timeout",

@@ -242,10 +242,10 @@ Task<Result<EmptyReply>> Shard::AwaitEpoch(const AwaitEpochRequest& request) {
   co_return EmptyReply{};
 }
 
-Task<Result<RunRecordList>> Shard::ListRunRecords(ListRunRecordsRequest /*request*/) {
+Task<Result<RunRecordList>> Shard::ListRunRecords(ListRunRecordsRequest request) {
   ROSTRUM_CO_RETURN_IF_ERROR(co_await group_->AwaitReadBarrier());
   if (!leader_) co_return MakeNotLeaderError(id_);
-  co_return MakeRunRecordList(*state_);
+  co_return MakeRunRecordList(*state_, request);
 }
 
 Task<Status> Shard::AwaitAppliedEpoch(Epoch epoch) {

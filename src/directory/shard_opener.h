@@ -11,9 +11,12 @@ namespace rostrum {
 
 struct RunRecordList {
   Epoch applied_epoch{};
-  std::map<std::string, RunRecord> records;  // By stream, like the others.
-  std::map<std::string, std::vector<Rollback>> rollbacks;
-  std::map<std::string, std::vector<StreamRuns::StartedRun>> runs;
+  std::map<std::string, Revision> revisions;  // By stream, if the request has no `stream`.
+  // These describe the request's `stream`.
+  RunRecord record;
+  std::vector<Rollback> rollbacks;
+  std::vector<StreamRuns::StartedRun> runs;
+  std::vector<int64_t> complete_steps;
 };
 
 // A shard answers it even before it opens, because several can be recovered together.
@@ -22,9 +25,10 @@ struct ListRunRecordsRequest {
   using Reply = RunRecordList;
 
   RaftGroupId shard{};
+  std::string stream;
 };
 
-RunRecordList MakeRunRecordList(const ShardState& state);
+RunRecordList MakeRunRecordList(const ShardState& state, const ListRunRecordsRequest& request);
 
 // Brings a shard that `rostrum recover` has bootstrapped up to date with the rest of the space, and
 // then opens it for requests. Returns at once for any other shard.

@@ -86,8 +86,8 @@ Node::Node(NodeEnvironment environment)
 }
 
 void Node::AcceptSession(std::unique_ptr<SessionChannel> channel) {
-  const auto session =
-      sessions_.emplace(sessions_.end(), std::move(channel), put_services_, reader_, *admin_);
+  const auto session = sessions_.emplace(sessions_.end(), std::move(channel), put_services_,
+                                         reader_, shared_step_reads_, *admin_);
   session->Start([this, session] { sessions_.erase(session); });
 }
 

@@ -18,6 +18,7 @@
 #include "cluster/voter_fault_reporter.h"
 #include "directory/directory_service.h"
 #include "node/session/client_session.h"
+#include "node/steps/shared_step_reads.h"
 #include "raft/host.h"
 
 namespace rostrum {
@@ -80,6 +81,7 @@ class Node {
   std::unique_ptr<ReplicaHolder> holder_;
   PutServices put_services_;
   std::unique_ptr<AdminService> admin_;
+  SharedStepReads shared_step_reads_{environment_.data_rpc.loop()};
   std::list<ClientSession> sessions_;
 
   // The consensus plane.

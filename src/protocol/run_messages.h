@@ -36,7 +36,8 @@ struct GetRunRequest {
 // Replaces `previous_run`. The reply is empty, and the request has no effect, if another request
 // has replaced that run, one was refused since `refusal_count` was read, or the stream was deleted
 // after `call_epoch`. Fails with kFenced if an earlier request with the same `token` began a run
-// that is no longer the current one.
+// that is no longer the current one. If the run has a step but no names, the caller lists those
+// with session::ListPublishersRequest.
 struct BeginRunRequest {
   static constexpr MessageType kType{Plane::kConsensus, "BeginRun"};
   using Reply = std::optional<Run>;
@@ -71,6 +72,8 @@ struct FindCompleteStepRequest {
   uint64_t name_count = 0;
   Epoch epoch{};  // The answer reflects a map at least as new.
   LossPolicy loss_policy = LossPolicy::kFail;
+  // `pattern` is a stream, and a step counts whether or not its versions are readable.
+  bool finds_newest_step_of_stream = false;
 };
 
 // Tells the home shard that the sender's pending steps have changed.
@@ -215,6 +218,24 @@ struct BeginRunRequest {
   using Reply = std::optional<Run>;
 
   rostrum::BeginRunRequest shard_request;
+  Duration timeout{};
+};
+
+// Lists the names that have put `step`, in pages. It visits every name of the stream.
+struct ListPublishersRequest {
+  static constexpr MessageType kType{Plane::kSession, "session.ListPublishers"};
+  struct Cursor {
+    uint32_t scan_index = 0;  // Each pattern of the stream is scanned in each shard.
+    std::string start_after;
+  };
+  struct Reply {
+    std::vector<std::string> names;
+    std::optional<Cursor> next_cursor;
+  };
+
+  std::string stream;
+  int64_t step = 0;
+  Cursor cursor;
   Duration timeout{};
 };
 

@@ -20,6 +20,11 @@ inline constexpr int64_t kMaxStep = std::numeric_limits<int64_t>::max();
 // Numbers the changes of one stream's RunRecord, from 1.
 using Revision = uint64_t;
 
+struct MergedRollback {
+  Revision revision = 0;
+  int64_t step = 0;
+};
+
 // Retires the versions of the matching names whose step exceeds `step`.
 struct Rollback {
   Revision revision = 0;  // The first that has this rollback.
@@ -28,6 +33,9 @@ struct Rollback {
   std::vector<Duration> log_times;  // By shard. Versions that committed later are not retired.
   bool is_imported = false;         // It preceded the import of the stream, so it has no event.
   bool is_merged = false;           // It stands for several, and has their lowest step.
+  // Those of the several that no later one includes, so revisions and steps both increase. It omits
+  // what earlier releases have merged.
+  std::vector<MergedRollback> merged_rollbacks;
 };
 
 struct RunDefinition {

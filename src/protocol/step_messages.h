@@ -28,7 +28,11 @@ using LostNames = std::set<std::string>;
 // What a shard has applied of a stream.
 struct StreamProgress {
   Epoch applied_epoch{};
-  Epoch deletion_epoch{};  // The stream was not deleted after it.
+  Epoch deletion_epoch{};        // The stream was not deleted after it.
+  Epoch known_deletion_epoch{};  // Of its last deletion, unless the map has forgotten that.
+  // One of its names has existed since the request's `start_epoch`, which precedes
+  // `deletion_epoch`.
+  bool has_existed_since_start = false;
   Revision record_revision = 0;
   Revision rollback_revision = 0;
   bool is_rolling_back = false;
@@ -79,7 +83,8 @@ struct ReadStepsRequest {
   std::string group;
   Revision known_rollback_revision = 0;
   bool lists_versions = false;  // Of `min_step`.
-  uint32_t first_row = 0;
+  uint32_t first_row = 0;       // If it is not 0, the reply has no `steps`.
+  std::optional<Epoch> start_epoch;
 };
 
 // The following go to the stream's home shard.

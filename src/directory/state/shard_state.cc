@@ -173,6 +173,7 @@ Result<CommitReply> ShardState::Apply(const CommitRequest& request) {
     puts_.AddRefusal(request.put, name, name_id, refusal.code(), time_);
     return refusal;
   }
+  ROSTRUM_RETURN_IF_ERROR(runs_.CheckProvisionalFence(request));
   ROSTRUM_RETURN_IF_ERROR(CheckAdmission(request));
 
   const ReplicaList replicas = replicas_.FilterClaims(request.claims);

@@ -62,6 +62,20 @@ class StepWalker {
   std::span<const VersionId> own_versions_;
 };
 
+bool HasExistedSinceStart(const ShardState& state, const ReadStepsRequest& request) {
+  if (!request.start_epoch || !state.map().MayBeDeletedAfter(request.stream, *request.start_epoch))
+    return false;
+  bool has_existed = false;
+  for (const std::string& pattern : MakeStreamPatterns(request.stream)) {
+    size_t name_count = 0;
+    state.catalog().VisitAllNames(pattern, "", [&](std::string_view name) {
+      has_existed |= state.HasExistedSince(name, *request.start_epoch);
+      return !has_existed && ++name_count < kScanStepSize;
+    });
+  }
+  return has_existed;
+}
+
 StreamProgress GetProgress(const ShardState& state, const ReadStepsRequest& request) {
   const StreamRuns& runs = state.runs().GetStream(request.stream);
   const RunRecord& record = runs.record;
@@ -70,6 +84,8 @@ StreamProgress GetProgress(const ShardState& state, const ReadStepsRequest& requ
   const StreamEntry& stream = state.map().GetStream(request.stream);
   return {.applied_epoch = state.map().epoch,
           .deletion_epoch = state.map().GetDeletionEpochBound(request.stream),
+          .known_deletion_epoch = stream.deletion_epoch,
+          .has_existed_since_start = HasExistedSinceStart(state, request),
           .record_revision = record.revision,
           .rollback_revision = record.rollback.revision,
           .is_rolling_back = record.prepared_rollback.has_value(),
@@ -164,10 +180,16 @@ void AddRetiredSteps(const StreamRuns& runs, const ReadStepsRequest& request,
 }  // namespace
 
 Revision GetStepGeneration(std::span<const Rollback> rollbacks, int64_t step) {
+  Revision generation = 0;
   for (const Rollback& rollback : std::views::reverse(rollbacks)) {
-    if (rollback.step < step) return rollback.revision;
+    if (rollback.revision <= generation) break;
+    if (rollback.step >= step) continue;
+    const std::vector<MergedRollback>& merged = rollback.merged_rollbacks;
+    if (merged.empty()) return rollback.revision;
+    const auto next = std::ranges::lower_bound(merged, step, {}, &MergedRollback::step);
+    if (next != merged.begin()) generation = std::max(generation, std::prev(next)->revision);
   }
-  return 0;
+  return generation;
 }
 
 ReadStepsReply ReadSteps(const ShardState& state, const ReadStepsRequest& request) {
@@ -186,7 +208,7 @@ ReadStepsReply ReadSteps(const ShardState& state, const ReadStepsRequest& reques
       request.is_descending ? request.max_step : request.min_step, request.is_descending);
   while (step && *step >= request.min_step && *step <= request.max_step) {
     const std::vector<VersionId> ids = walker.ListVersions(*step);
-    reply.steps[*step] = SummarizeStep(state, request, *step, ids);
+    if (request.first_row == 0) reply.steps[*step] = SummarizeStep(state, request, *step, ids);
     if (request.lists_versions) ListStepVersions(state, ids, request.first_row, reply);
     if (*step == final_step || request.lists_versions) break;
     visit_count += ids.size() + runs.rollbacks.size() / 16;
@@ -200,7 +222,7 @@ ReadStepsReply ReadSteps(const ShardState& state, const ReadStepsRequest& reques
     step = next_step;
   }
 
-  if (!request.is_descending) {
+  if (!request.is_descending && request.first_row == 0) {
     LimitCompleteSteps(runs, request, reply);
     AddRetiredSteps(runs, request, reply);
   }

@@ -21,7 +21,8 @@ std::vector<NodeContact> ChooseFailoverNodes(EventLoop& loop, const ClusterView&
 }  // namespace
 
 ClientSession::ClientSession(std::unique_ptr<SessionChannel> channel, PutServices& services,
-                             ObjectReader& reader, AdminService& admin)
+                             ObjectReader& reader, SharedStepReads& shared_step_reads,
+                             AdminService& admin)
     : services_(services),
       channel_(std::move(channel)),
       context_{.loop = services.loop,
@@ -30,6 +31,7 @@ ClientSession::ClientSession(std::unique_ptr<SessionChannel> channel, PutService
                .leaders = services.leaders,
                .store = services.store,
                .reader = reader,
+               .shared_step_reads = shared_step_reads,
                .dispatcher = dispatcher_,
                .is_local = channel_->IsLocal(),
                .remote_writer{services.rpc, services.view, *channel_}},

@@ -24,7 +24,7 @@ namespace rostrum {
 class ClientSession {
  public:
   ClientSession(std::unique_ptr<SessionChannel> channel, PutServices& services,
-                ObjectReader& reader, AdminService& admin);
+                ObjectReader& reader, SharedStepReads& shared_step_reads, AdminService& admin);
 
   // `on_close` must destroy the session.
   void Start(std::function<void()> on_close) { channel_->Start(dispatcher_, std::move(on_close)); }

@@ -15,6 +15,7 @@ RunHandlers::RunHandlers(SessionContext& context)
       handlers_(context.dispatcher) {
   handlers_.Register(this, &RunHandlers::GetRun);
   handlers_.Register(this, &RunHandlers::BeginRun);
+  handlers_.Register(this, &RunHandlers::ListPublishers);
   handlers_.Register(this, &RunHandlers::FindCompleteStep);
   handlers_.Register(this, &RunHandlers::RetireAfterStep);
 }
@@ -52,6 +53,32 @@ Task<Result<RunState>> RunHandlers::GetRun(session::GetRunRequest request) {
 
 Task<Result<std::optional<Run>>> RunHandlers::BeginRun(session::BeginRunRequest request) {
   return CallHomeShard(request.shard_request.stream, request.shard_request, request.timeout);
+}
+
+Task<Result<session::ListPublishersRequest::Reply>> RunHandlers::ListPublishers(
+    session::ListPublishersRequest request) {
+  ROSTRUM_CO_RETURN_IF_ERROR(ValidateStreamName(request.stream));
+  const std::vector<std::string> patterns = MakeStreamPatterns(request.stream);
+  const TimePoint deadline =
+      loop_.MakeDeadline(std::max(request.timeout, view_.settings().GetSuspicionTimeout()));
+  session::ListPublishersRequest::Cursor& cursor = request.cursor;
+  session::ListPublishersRequest::Reply reply;
+  while (reply.names.empty() && cursor.scan_index < patterns.size() * view_.map().shards.size()) {
+    const CountPublishersRequest scan{static_cast<RaftGroupId>(cursor.scan_index / patterns.size()),
+                                      patterns[cursor.scan_index % patterns.size()],
+                                      {request.step},
+                                      cursor.start_after,
+                                      /*lists_names=*/true};
+    if (view_.map().CanMatch(scan.pattern, scan.shard)) {
+      Result<PublisherCounts> page = co_await leaders_.Call(scan.shard, scan, deadline);
+      ROSTRUM_CO_RETURN_IF_ERROR(page);
+      reply.names = std::move(page->names);
+      cursor.start_after = std::move(page->last_name);
+    }
+    if (cursor.start_after.empty()) ++cursor.scan_index;
+  }
+  if (!reply.names.empty()) reply.next_cursor = std::move(cursor);
+  co_return reply;
 }
 
 Task<Result<std::optional<int64_t>>> RunHandlers::FindCompleteStep(

@@ -17,6 +17,8 @@ class RunHandlers {
  private:
   Task<Result<RunState>> GetRun(session::GetRunRequest request);
   Task<Result<std::optional<Run>>> BeginRun(session::BeginRunRequest request);
+  Task<Result<session::ListPublishersRequest::Reply>> ListPublishers(
+      session::ListPublishersRequest request);
   Task<Result<std::optional<int64_t>>> FindCompleteStep(session::FindCompleteStepRequest request);
   Task<Result<EmptyReply>> RetireAfterStep(session::RetireAfterStepRequest request);
 

@@ -9,6 +9,8 @@
 
 namespace rostrum {
 
+class SharedStepReads;
+
 // What the request handlers of one client session share.
 struct SessionContext {
   EventLoop& loop;
@@ -17,6 +19,7 @@ struct SessionContext {
   LeaderClient& leaders;
   Store& store;
   ObjectReader& reader;
+  SharedStepReads& shared_step_reads;
   Dispatcher& dispatcher;  // The session's own.
   bool is_local = false;   // The client maps the arena.
   RemoteWriterWatch remote_writer;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "node/steps/shared_step_reads.h"
 #include "protocol/ack_messages.h"
 
 namespace rostrum {
@@ -25,6 +26,7 @@ bool MergeReply(ReadStepsReply& reply, bool is_descending, StreamSteps& total) {
       std::min(progress.newest_complete_step, reply.progress.newest_complete_step);
   progress.is_closed &= reply.progress.is_closed;
   progress.records_acknowledgements &= reply.progress.records_acknowledgements;
+  progress.has_existed_since_start |= reply.progress.has_existed_since_start;
   progress.is_fenced |= reply.progress.is_fenced;
   total.has_lagging_shard |= reply.progress.record_revision != progress.record_revision;
   total.max_complete_step = std::max(total.max_complete_step, reply.progress.newest_complete_step);
@@ -76,6 +78,12 @@ Result<StepStatus> StreamSteps::GetStatus(std::string_view stream, int64_t step,
 
 Task<Result<StreamSteps>> StepDirectory::ReadSteps(ReadStepsRequest request, TimePoint deadline) {
   request.epoch = std::max(request.epoch, view_.map().epoch);
+  return shared_reads_.Read(
+      request, [this, request, deadline] { return ReadAllShards(request, deadline); }, deadline);
+}
+
+Task<Result<StreamSteps>> StepDirectory::ReadAllShards(ReadStepsRequest request,
+                                                       TimePoint deadline) {
   const size_t home_index = ToInteger(view_.map().GetShard(request.stream));
   for (Duration delay = std::chrono::milliseconds(1);; delay *= 2) {
     std::vector<Task<Result<std::optional<ReadStepsReply>>>> calls;
@@ -171,6 +179,26 @@ Task<Status> StepDirectory::AckVersions(const StreamSteps& steps, const std::str
     for (const Status& status : *reply) ROSTRUM_CO_RETURN_IF_ERROR(status);
   }
   co_return Status();
+}
+
+Task<Result<std::optional<int64_t>>> StepDirectory::FindNewestStep(std::string stream,
+                                                                   uint64_t name_count,
+                                                                   TimePoint deadline) {
+  const FindCompleteStepRequest request{.shard = view_.map().GetShard(stream),
+                                        .pattern = stream,
+                                        .name_count = name_count,
+                                        .epoch = view_.map().epoch,
+                                        .finds_newest_step_of_stream = true};
+  for (Status error;;) {
+    auto step = co_await leaders_.Call(request.shard, request, deadline);
+    // An attempt that the deadline has interrupted does not state the cause.
+    if (step.code() == ErrorCode::kOutcomeUnknown && !error.ok()) co_return error;
+    if (step.code() != ErrorCode::kUnavailable) co_return step;
+    error = step.status();
+    co_await Sleep(
+        loop_, std::min(view_.settings().GetSuspicionTimeout() / 8, loop_.GetTimeUntil(deadline)));
+    if (loop_.HasPassed(deadline)) co_return error;
+  }
 }
 
 Task<Result<uint64_t>> StepDirectory::CountPublishers(std::string stream, int64_t step,

@@ -39,11 +39,14 @@ struct StreamSteps : ReadStepsReply {
   }
 };
 
+class SharedStepReads;
+
 // Reads and acknowledges the steps of streams, with one request to each shard.
 class StepDirectory {
  public:
-  StepDirectory(EventLoop& loop, const ClusterView& view, LeaderClient& leaders)
-      : loop_(loop), view_(view), leaders_(leaders) {}
+  StepDirectory(EventLoop& loop, const ClusterView& view, LeaderClient& leaders,
+                SharedStepReads& shared_reads)
+      : loop_(loop), view_(view), leaders_(leaders), shared_reads_(shared_reads) {}
 
   Task<Result<StreamSteps>> ReadSteps(ReadStepsRequest request, TimePoint deadline);
   // Lists the versions of one step, in no order.
@@ -51,6 +54,9 @@ class StepDirectory {
                                        TimePoint deadline);
   // Acknowledges the versions that LookUpStep has listed, except the lost ones.
   Task<Status> AckVersions(const StreamSteps& steps, const std::string& group, TimePoint deadline);
+  // For a stream without a run: returns a step above which none was complete when the call began.
+  Task<Result<std::optional<int64_t>>> FindNewestStep(std::string stream, uint64_t name_count,
+                                                      TimePoint deadline);
   // Counts the names that have put `step`, whether or not their versions have retired.
   Task<Result<uint64_t>> CountPublishers(std::string stream, int64_t step, TimePoint deadline);
   // Returns when a step may have completed, and at the latest at about `deadline`. The caller has
@@ -58,6 +64,7 @@ class StepDirectory {
   Task<> AwaitChange(std::string stream, StepWatch watch, TimePoint start_time, TimePoint deadline);
 
  private:
+  Task<Result<StreamSteps>> ReadAllShards(ReadStepsRequest request, TimePoint deadline);
   // Reads every page of a shard's versions. Returns nothing if the step changed between two.
   Task<Result<std::optional<ReadStepsReply>>> ReadShard(ReadStepsRequest request,
                                                         TimePoint deadline);
@@ -66,6 +73,7 @@ class StepDirectory {
   EventLoop& loop_;
   const ClusterView& view_;
   LeaderClient& leaders_;
+  SharedStepReads& shared_reads_;
 };
 
 }  // namespace rostrum

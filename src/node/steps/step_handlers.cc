@@ -58,6 +58,14 @@ Task<Result<int64_t>> StepHandlers::FindNewestStep(const session::GetStepRequest
     const Result<StreamSteps> page = co_await directory_.ReadSteps(read, deadline);
     ROSTRUM_CO_RETURN_IF_ERROR(page);
     watch = page->GetWatch(request.name_count);
+    if (page->progress.run == 0 && request.name_count > 0) {
+      // Steps can complete and retire between the shards' answers, and no record has the newest.
+      const auto step =
+          co_await directory_.FindNewestStep(request.stream, request.name_count, deadline);
+      ROSTRUM_CO_RETURN_IF_ERROR(step);
+      if (*step) co_return step->value();
+      break;
+    }
     for (auto entry = page->steps.rbegin();
          entry != page->steps.rend() && entry->first > page->max_complete_step; ++entry) {
       const auto status = page->GetStatus(request.stream, entry->first, request.name_count);
@@ -70,9 +78,10 @@ Task<Result<int64_t>> StepHandlers::FindNewestStep(const session::GetStepRequest
     } else if (page->max_complete_step) {
       co_return *page->max_complete_step;
     } else {
-      co_return MakeError(ErrorCode::kNotFound, "stream {:?} has no complete step", request.stream);
+      break;
     }
   }
+  co_return MakeError(ErrorCode::kNotFound, "stream {:?} has no complete step", request.stream);
 }
 
 Task<Result<session::StepReply>> StepHandlers::LookUpCompleteStep(

@@ -32,7 +32,8 @@ class StepHandlers {
   TimePoint MakeDeadline(Duration timeout) const;
 
   SessionContext& context_;
-  StepDirectory directory_{context_.loop, context_.view, context_.leaders};
+  StepDirectory directory_{context_.loop, context_.view, context_.leaders,
+                           context_.shared_step_reads};
   RpcHandlers handlers_;
 };
 

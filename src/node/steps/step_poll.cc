@@ -8,6 +8,13 @@
 #include "node/steps/version_locations.h"
 
 namespace rostrum {
+namespace {
+
+// A step of the largest size takes about a second. A client waits 2 s beyond its timeout.
+constexpr Duration kMinListingTime = std::chrono::milliseconds(1500);
+constexpr Duration kMaxListingTime = std::chrono::seconds(60);
+
+}  // namespace
 
 StepPoll::StepPoll(SessionContext& context, StepDirectory& directory,
                    session::PollStepRequest request)
@@ -16,6 +23,9 @@ StepPoll::StepPoll(SessionContext& context, StepDirectory& directory,
       request_(std::move(request)),
       wait_deadline_(context.loop.MakeDeadline(request_.wait_time)),
       deadline_(AddTimeout(wait_deadline_, 2 * context.view.settings().GetSuspicionTimeout())),
+      listing_deadline_(
+          std::max(deadline_, context.loop.MakeDeadline(
+                                  std::clamp(request_.timeout, kMinListingTime, kMaxListingTime)))),
       reply_{request_.cursor} {}
 
 Task<Result<session::PollStepRequest::Reply>> StepPoll::Run() {
@@ -33,6 +43,12 @@ Task<Result<session::PollStepRequest::Reply>> StepPoll::Run() {
     ROSTRUM_CO_RETURN_IF_ERROR(status);
     // The client must have the report of a step before that is discarded.
     if (reply_.step || reply_.has_ended || !cursor_.discardable_steps.empty()) break;
+    if (scan.may_be_deleted) {
+      co_return MakeError(ErrorCode::kNotFound,
+                          "stream {:?} was deleted, or was polled too long ago to check that; "
+                          "subscribe again, and call create_stream to avoid this",
+                          stream_);
+    }
     if (scan.must_repeat) continue;
 
     // A member stays while it could inherit a step, unless the others may be waiting for its own.
@@ -60,6 +76,7 @@ Task<Status> StepPoll::ScanSteps(Scan& scan) {
   scan.final_step = cursor_.decided_step;
   scan.visited_step = cursor_.passed_step;
   while (true) {
+    request.start_epoch = cursor_.epoch;
     const Result<StreamSteps> page = co_await directory_.ReadSteps(request, deadline_);
     ROSTRUM_CO_RETURN_IF_ERROR(page);
     if (!ApplyProgress(*page, scan)) co_return Status();
@@ -78,8 +95,10 @@ bool StepPoll::ApplyProgress(const StreamSteps& page, Scan& scan) {
     scan.watch = page.GetWatch(request_.name_count);
     scan.final_step = std::max(scan.final_step, page.progress.newest_complete_step);
   }
-  reply_.has_ended = page.progress.deletion_epoch > cursor_.epoch;
-  if (reply_.has_ended) return false;
+  reply_.has_ended = page.progress.known_deletion_epoch > cursor_.epoch;
+  scan.may_be_deleted =
+      page.progress.deletion_epoch > cursor_.epoch && !page.progress.has_existed_since_start;
+  if (reply_.has_ended || scan.may_be_deleted) return false;
   cursor_.epoch = page.progress.applied_epoch;
   if (page.progress.rollback_revision == cursor_.rollback_revision) return true;
 
@@ -246,7 +265,8 @@ Task<Result<LeaseStepsRequest::Reply>> StepPoll::RequestLease(std::vector<StepKe
 }
 
 Task<Result<std::optional<StreamSteps>>> StepPoll::LookUpStep(StepKey key, StepStatus status) {
-  Result<StreamSteps> lookup = co_await directory_.LookUpStep(stream_, key.step, group_, deadline_);
+  Result<StreamSteps> lookup =
+      co_await directory_.LookUpStep(stream_, key.step, group_, listing_deadline_);
   ROSTRUM_CO_RETURN_IF_ERROR(lookup);
   if (lookup->versions.empty() || lookup->progress.deletion_epoch > cursor_.epoch ||
       lookup->steps.at(key.step).generation != key.generation)

@@ -33,6 +33,7 @@ class StepPoll {
     bool has_foreign_step = false;  // Another member holds one.
     bool has_pending_step = false;  // The scan ended at one that the run has not decided.
     bool is_undecided = false;      // The scan ended at one whose lease is not known yet.
+    bool may_be_deleted = false;    // The map has forgotten deletions since the last scan.
     bool must_repeat = false;       // The steps may have changed since they were read.
   };
 
@@ -61,6 +62,7 @@ class StepPoll {
   const std::string& group_ = request_.member.group;
   const TimePoint wait_deadline_;
   const TimePoint deadline_;
+  const TimePoint listing_deadline_;  // The next poll would repeat an unfinished listing.
   session::PollStepRequest::Reply reply_;
   session::StepCursor& cursor_ = reply_.cursor;
 };

@@ -1,33 +1,25 @@
-"""`begin_run` fences the run and rolls back, but always fails, if the step's names exceed 64 MiB.
-
-Trigger: no fault. A complete step has 1.5 million names of 44 bytes; it was shown with 2 million.
-The names here are long only to shorten the test.
-
-Cause: RunCoordinator::DescribeBegunRun (src/directory/runs/leader/run_coordinator.cc) returns all
-names in one reply, after it has committed the run. FrameConnection::SendReply replaces that with
-InvalidArgumentError. Each repetition starts another run and fails alike.
-"""
+"""`begin_run` returns the names of a resume step that do not fit in one message."""
 
 import pytest
 
-from harness import capture_error
 from large_spaces import put_names
 
-NAME_COUNT = 70_000
+pytestmark = pytest.mark.tmpfs
 
 
-def check_stage_resumes(start_cluster, name_length):
+@pytest.mark.parametrize(
+    ("name_count", "name_length"),
+    [(17_000, 5), pytest.param(70_000, 1000, marks=pytest.mark.large)],
+)
+def test_stage_resumes_from_a_large_step(start_cluster, name_count, name_length):
+    def make_name(index):
+        return f"features/{index:0{name_length}d}"
+
     cluster = start_cluster(3, ram="128MB")
     client = cluster.connect()
-    run = client.begin_run("features", name_count=NAME_COUNT)
     put_names(
-        cluster, lambda index: f"features/{index:0{name_length}d}", NAME_COUNT, step=1, run=run.id
+        cluster, make_name, name_count, step=1, run=client.begin_run("features", name_count).id
     )
-
-    errors = [capture_error(client.begin_run, "features", name_count=NAME_COUNT) for _ in range(2)]
-    assert errors == [None, None], f"the stream is now in {client.get_run('features')}"
-
-
-@pytest.mark.xfail(strict=False)
-def test_stage_resumes_from_a_large_step(start_cluster):
-    check_stage_resumes(start_cluster, name_length=1000)
+    run = client.begin_run("features", name_count)
+    assert (run.id, run.step) == (2, 1)
+    assert sorted(run.names) == list(map(make_name, range(name_count)))

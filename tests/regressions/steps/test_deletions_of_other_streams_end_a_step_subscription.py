@@ -1,15 +1,4 @@
-"""A step subscription ends normally although its stream is neither closed nor deleted.
-
-Trigger: no fault. The stream has a run but no `create_stream`, and over 1,024 other streams are
-deleted between two polls, while the reader computes. A collective reader's `ack` even raises
-NotFoundError if they are deleted at any time during its subscription.
-
-Cause: GetProgress (src/directory/steps/step_reader.cc) reports ClusterMap::GetDeletionEpochBound,
-which for an undeclared stream is the epoch of the latest forgotten deletion of any stream.
-StepPoll::ApplyProgress (src/node/steps/step_poll.cc) and StepHandlers::ReportReader take that bound
-for a deletion. `subscribe` and `get` instead use a name that has existed since the epoch as proof
-that there was none.
-"""
+"""Deletions of other streams end no step subscription, and a forgotten one of its own is an error."""
 
 import uuid
 
@@ -17,6 +6,8 @@ import numpy as np
 import pytest
 
 from harness import capture_error
+
+pytestmark = pytest.mark.tmpfs
 
 STEP_COUNT = 5
 
@@ -41,13 +32,11 @@ def consume_beside_deletions(cluster, deletion_count):
         return numbers, subscription.ended
 
 
-@pytest.mark.xfail(strict=False)
 def test_subscription_outlasts_deletions_of_other_streams(start_cluster):
     numbers, has_ended = consume_beside_deletions(start_cluster(3), 1100)
     assert (numbers, has_ended) == (list(range(STEP_COUNT)), False)
 
 
-@pytest.mark.xfail(strict=False)
 def test_collective_ack_outlasts_deletions_of_other_streams(start_cluster):
     client = start_cluster(3).connect()
     run = client.begin_run("field", 1).id
@@ -56,3 +45,14 @@ def test_collective_ack_outlasts_deletions_of_other_streams(start_cluster):
             client.put("field/0", np.array([number]), step=number, run=run)
             assert capture_error(subscription.poll().ack) is None
             delete_other_streams(client, 100)
+
+
+def test_forgotten_deletion_of_its_stream_is_an_error(start_cluster):
+    client = start_cluster(3).connect()
+    client.put("field/0", np.zeros(1), step=1)
+    with client.subscribe_steps("field", name_count=1) as subscription:
+        assert subscription.poll().step == 1
+        client.delete_stream("field")
+        client.put("field/0", np.zeros(1), step=2)
+        delete_other_streams(client, 1100)
+        assert "NotFound" in str(capture_error(subscription.poll))

@@ -1,13 +1,4 @@
-"""When many ranks read one step together, the shards lose their leaders and few ranks get the step.
-
-Trigger: no fault. 2,000 readers of `subscribe_steps` and a step of 6,000 names, which is ten times
-the campaign's ranks. 200 readers of that step already cause elections.
-
-Cause: each reader's StepPoll (src/node/steps/step_poll.cc) lists the step from every shard by
-itself, even beside the same request of another reader on its node. A leader serves all queued
-ReadSteps requests ahead of its heartbeats, and is deposed. LeaderCall resends each request after
-0.8 s, and StepPoll discards its work after 2.8 s and starts again, so most of the work is wasted.
-"""
+"""Thousands of readers receive a step of thousands of names together."""
 
 import collections
 import concurrent.futures
@@ -56,6 +47,6 @@ def check_every_reader_gets_the_step(start_cluster, name_count):
     assert outcomes == {"the step": READER_COUNT}, report
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.large
 def test_many_readers_get_a_step_of_many_names(start_cluster):
     check_every_reader_gets_the_step(start_cluster, name_count=6000)

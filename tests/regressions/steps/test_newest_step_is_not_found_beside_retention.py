@@ -1,20 +1,10 @@
-"""`get_step` reports that a stream has no complete step, although one is live at every instant.
-
-Trigger: a stream without a run, with `keep_last=3`, beside a producer that completes each step
-before the next. One link between two nodes is cut for a second, so one shard answers late.
-
-Cause: StepHandlers::FindNewestStep (src/node/steps/step_handlers.cc) sums answers that the shards
-gave at different times. The late shard has retired every step that the early ones listed, and
-without a run there is no `max_complete_step`. `find_complete_step` had the same bug, and now
-repeats its search (journal/bugs/step-search-with-skewed-answers.md).
-"""
+"""Without a run, `get_step` finds a complete step beside fast retention and a late shard."""
 
 import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import pytest
 
 import rostrum
 from network_faults import block_both_directions
@@ -66,7 +56,6 @@ def collect_wrong_answers(create_cluster, shape_network, has_run):
     return errors
 
 
-@pytest.mark.xfail(strict=False)
 def test_get_step_finds_a_complete_step(create_cluster, shape_network):
     errors = collect_wrong_answers(create_cluster, shape_network, has_run=False)
     assert not errors, "get_step found no step, although at least two were complete throughout"

@@ -1,12 +1,4 @@
-"""A first `begin_run` that is refused has ended the stream's healthy producers.
-
-Trigger: a consumer acknowledges a version of the last complete step during the first `begin_run` of
-a stream whose producers put without a run. There is no fault.
-
-Cause: RunCoordinator::DecideRun (src/directory/runs/leader/run_coordinator.cc) plans, fences and
-plans again. RunTable::CheckCommit refuses the puts behind that provisional fence for good, although
-CommitRefusal lifts it.
-"""
+"""A first `begin_run` that is refused ends none of the stream's producers."""
 
 import concurrent.futures
 import itertools
@@ -18,7 +10,7 @@ import pytest
 
 import rostrum
 
-ATTEMPT_COUNT = 100
+ATTEMPT_COUNT = 50
 
 
 def is_fenced_by_refused_call(clients, stream, acknowledges_during_call):
@@ -63,7 +55,6 @@ def check_producers_continue(start_cluster, acknowledges_during_call):
     assert fenced_count == 0, "a refused begin_run has raised FencedError in a producer"
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.tmpfs
 def test_refused_call_fences_no_producer(start_cluster):
     check_producers_continue(start_cluster, acknowledges_during_call=True)

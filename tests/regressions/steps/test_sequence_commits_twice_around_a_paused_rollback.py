@@ -1,12 +1,4 @@
-"""A sequence commits twice, although no rollback has undone its first put.
-
-Trigger: the caller of `retire_after_step` pauses for more than a quarter of `failure_timeout`.
-Meanwhile a producer puts sequences 1 and 2, and `keep_last` retires the first. The rollback keeps
-the second, because it was put after the call began, but forgets the sequence of the first.
-
-Cause: RollBackHistory (src/directory/state/name_rollback.cc) exempts only live versions. After the
-hold has expired, Client::RetireAfterStep repeats the rollback with its first log times.
-"""
+"""A rollback whose caller pauses never forgets the sequence of a put that it keeps."""
 
 import signal
 import subprocess
@@ -23,7 +15,10 @@ import rostrum
 client = rostrum.connect(node="n0")
 print(flush=True)
 input()
-client.retire_after_step("field/*", 0)
+try:
+    client.retire_after_step("field/*", 0)
+except rostrum.UnavailableError:
+    print("failed", flush=True)
 """
 
 
@@ -48,15 +43,18 @@ def check_sequence_commits_once(start_cluster, keep_last):
     time.sleep(6)
     for step in (1, 2):
         producer.put("field/0", b"state", step=step, sequence=step)
-    assert producer.get_run("field").rollback_count == 0, "the call has ended before the pause"
+    was_rolled_back = producer.get_run("field").rollback_count > 0
     caller.send_signal(signal.SIGCONT)
+    has_failed = caller.stdout.readline() == b"failed\n"
     assert caller.wait(60) == 0
-    assert producer.get("field/0").step == 2, "the call did not begin before the puts"
+    assert producer.get_run("field").rollback_count == int(not has_failed)
+    if not list(producer.list_versions("field/*")):
+        assert not has_failed and not was_rolled_back
+        pytest.skip("the caller was paused before its call began")
 
     with pytest.raises((rostrum.AlreadyExistsError, rostrum.StaleSequenceError)):
         producer.put("field/0", b"state", step=1, sequence=1)
 
 
-@pytest.mark.xfail(strict=False)
 def test_sequence_of_a_retired_version_commits_once(start_cluster):
     check_sequence_commits_once(start_cluster, keep_last=1)

@@ -1,11 +1,4 @@
-"""After over 1,024 rollbacks above it, a held step arrives again and its `ack` has no effect.
-
-Trigger: after a rollback to step 0, a collective reader holds step 1 while the producer rolls the
-same pattern back to 1,200 higher steps.
-
-Cause: RunTable::AppendRollback (src/directory/runs/state/run_table.cc) merges old rollbacks, which
-changes the generation in the StepKey of a step that none of the later ones has affected.
-"""
+"""The merging of old rollbacks does not change the identity of a step below them."""
 
 import pytest
 
@@ -31,6 +24,5 @@ def check_held_step_is_consumed(start_cluster, rollback_count):
         assert (list_live_versions(client)[0], subscription.poll(30).step) == (("field/0", 2), 2)
 
 
-@pytest.mark.xfail(strict=False)
 def test_held_step_is_consumed_after_1200_rollbacks(start_cluster):
     check_held_step_is_consumed(start_cluster, 1200)

@@ -272,7 +272,26 @@ Task<Result<std::optional<Run>>> RunCoordinator::DescribeBegunRun(const Transact
 }
 
 Task<Result<std::optional<Run>>> RunCoordinator::BeginRun(BeginRunRequest request) {
-  return RunTransaction(request.stream, &RunCoordinator::DecideRun, request);
+  // A request that has lost needs no transaction, which would call every shard.
+  const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+  while (!HasLostToAnotherRequest(request)) {
+    if (!locked_streams_.contains(request.stream)) {
+      auto transaction = RunTransaction(request.stream, &RunCoordinator::DecideRun, request);
+      co_return co_await transaction;
+    }
+    if (context_.loop().HasPassed(deadline)) co_return MakeLockTimeoutError(request.stream);
+    co_await unlocked_.Wait(deadline);
+  }
+  co_return std::optional<Run>();
+}
+
+// The state has the successor of `previous_run`, so this is true on a deposed leader too.
+bool RunCoordinator::HasLostToAnotherRequest(const BeginRunRequest& request) const {
+  const StreamRuns& runs = context_.state().runs().GetStream(request.stream);
+  return runs.record.run.id > request.previous_run &&
+         std::ranges::none_of(runs.runs, [&](const StreamRuns::StartedRun& run) {
+           return run.definition.token == request.token;
+         });
 }
 
 Task<Result<std::optional<Run>>> RunCoordinator::DecideRun(Transaction& transaction,

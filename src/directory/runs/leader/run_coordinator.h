@@ -87,6 +87,7 @@ class RunCoordinator {
   RunState MakeRunState(const Transaction& transaction, RunId next_run) const;
   Task<Result<std::optional<Run>>> DescribeBegunRun(const Transaction& transaction);
   Task<Result<RunState>> DescribeRun(Transaction& transaction, GetRunRequest request);
+  bool HasLostToAnotherRequest(const BeginRunRequest& request) const;
   Task<Result<std::optional<Run>>> DecideRun(Transaction& transaction, BeginRunRequest request);
   // Changes nothing. The result is final only if the stream is fenced.
   Task<Result<RunPlan>> PlanRun(const Transaction& transaction, const BeginRunRequest& request);

@@ -41,7 +41,8 @@ LookupRequest MakeInputLookup(ObjectId input, const std::string& name) {
 }  // namespace
 
 Task<Result<std::optional<int64_t>>> StepSearch::FindCompleteStep(FindCompleteStepRequest request) {
-  const SearchKey key(request.pattern, request.name_count, request.loss_policy);
+  const SearchKey key(request.pattern, request.name_count, request.loss_policy,
+                      request.finds_newest_step_of_stream);
   const auto [entry, is_idle] = next_results_.try_emplace(key);
   if (!entry->second) entry->second.emplace(context_.loop());
   const SharedResult result = *entry->second;
@@ -50,10 +51,12 @@ Task<Result<std::optional<int64_t>>> StepSearch::FindCompleteStep(FindCompleteSt
 }
 
 Task<> StepSearch::RunSharedSearches(SearchKey key) {
-  const Query query{.patterns = {std::get<std::string>(key)},
-                    .name_count = std::get<uint64_t>(key),
-                    .uses_run_name_counts = false,
-                    .loss_policy = std::get<LossPolicy>(key)};
+  Query query{.patterns = {std::get<std::string>(key)},
+              .name_count = std::get<uint64_t>(key),
+              .uses_run_name_counts = false,
+              .counts_lost_versions = std::get<bool>(key),
+              .loss_policy = std::get<LossPolicy>(key)};
+  if (query.counts_lost_versions) query.patterns = MakeStreamPatterns(std::get<std::string>(key));
   while (next_results_.at(key)) {
     const SharedResult result = *std::exchange(next_results_.at(key), std::nullopt);
     const Result<ResumeStep> found = co_await FindUsableStep(query);
@@ -67,7 +70,7 @@ Task<> StepSearch::RunSharedSearches(SearchKey key) {
                                 "every step that {} names of {:?} have has a lost version; the "
                                 "newest is step {}",
                                 query.name_count, query.patterns.front(), *found->lost_step));
-    } else if (!found->recovery_error.ok()) {
+    } else if (!found->recovery_error.ok() && !query.counts_lost_versions) {
       result.SetValue(found->recovery_error);
     } else {
       result.SetValue(found->step);
@@ -86,25 +89,19 @@ Task<Result<StepSearch::ResumeStep>> StepSearch::FindResumeStep(BeginRunRequest 
 }
 
 Task<Result<std::vector<std::string>>> StepSearch::ListStepNames(std::string stream, int64_t step) {
-  const CountStepsRequest request{.patterns = MakeStreamPatterns(stream),
-                                  .max_step = step,
-                                  .limit = 1,
-                                  .assessed_step_count = 1,
-                                  .lists_names = true};
+  constexpr uint64_t kMaxNameCount = 16384;  // They fit in one message.
+  CountStepsRequest request{.patterns = MakeStreamPatterns(stream), .max_step = step, .limit = 1};
   std::optional<int64_t> next_max_step;
   Result<StepCounts> counts = co_await CountSteps(request, next_max_step);
   ROSTRUM_CO_RETURN_IF_ERROR(counts);
+  if ((*counts)[step].GetTotal() > kMaxNameCount) co_return std::vector<std::string>();
+  request.assessed_step_count = 1;
+  request.lists_names = true;
+  counts = co_await CountSteps(request, next_max_step);
+  ROSTRUM_CO_RETURN_IF_ERROR(counts);
   StepCount& live = (*counts)[step];
-  std::vector<std::string> names = std::move(live.names);
-  // Versions have retired since the step was chosen. Only then is every name of the stream visited.
-  if (names.empty() || names.size() < live.run_name_count) {
-    const std::vector<int64_t> steps{step};
-    Result<PublisherCounts> publishers =
-        co_await CountPublishers(MakeStreamPatterns(stream), steps, /*lists_names=*/true);
-    ROSTRUM_CO_RETURN_IF_ERROR(publishers);
-    names = std::move(publishers->names);
-  }
-  co_return names;
+  if (live.names.size() < live.run_name_count) live.names.clear();
+  co_return std::move(live.names);
 }
 
 Task<Result<StepSearch::Floor>> StepSearch::FindFloor(std::string stream,
@@ -153,15 +150,14 @@ Task<Result<std::vector<int64_t>>> StepSearch::FindIncompleteSteps(
 }
 
 Task<Result<PublisherCounts>> StepSearch::CountPublishers(std::vector<std::string> patterns,
-                                                          std::vector<int64_t> steps,
-                                                          bool lists_names) {
+                                                          std::vector<int64_t> steps) {
   PublisherCounts total;
   std::vector<Task<Status>> tasks;
   const ClusterMap& map = context_.state().map();
   for (RaftGroupId shard{}; ToInteger(shard) < map.shards.size(); shard = GetSuccessor(shard)) {
     for (const std::string& pattern : patterns) {
       if (map.CanMatch(pattern, shard))
-        tasks.push_back(AddPublishers({shard, pattern, steps, {}, lists_names}, total));
+        tasks.push_back(AddPublishers({shard, pattern, steps}, total));
     }
   }
   auto all_tasks = RunAll(context_.loop(), std::move(tasks));
@@ -177,7 +173,6 @@ Task<Status> StepSearch::AddPublishers(CountPublishersRequest request, Publisher
     ROSTRUM_CO_RETURN_IF_ERROR(page);
     for (const auto& [step, count] : page->name_counts) total.name_counts[step] += count;
     for (const auto& [step, count] : page->forgotten_counts) total.forgotten_counts[step] += count;
-    std::ranges::copy(page->names, std::back_inserter(total.names));
     total.max_forgotten_step = std::max(total.max_forgotten_step, page->max_forgotten_step);
     if (page->lowest_step)
       total.lowest_step = std::min(*page->lowest_step, total.lowest_step.value_or(kMaxStep));
@@ -389,10 +384,11 @@ Task<std::set<NodeId>> StepSearch::FindUnresponsiveNodes(const std::set<NodeId>&
 }
 
 Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
-  CountStepsRequest request{.patterns = query.patterns,
-                            .limit = kMinPageSize,
-                            .lists_holders = !query.requires_readable_step,
-                            .start_times = query.start_times};
+  CountStepsRequest request{
+      .patterns = query.patterns,
+      .limit = kMinPageSize,
+      .lists_holders = !query.requires_readable_step && !query.counts_lost_versions,
+      .start_times = query.start_times};
   request.suspects.assign(query.unresponsive_nodes.begin(), query.unresponsive_nodes.end());
   Outcome outcome;
   uint64_t remaining_count = query.step_count;
@@ -400,6 +396,7 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
     request.max_step = *max_step;
     request.assessed_step_count =
         std::min<uint64_t>(remaining_count, kMaxPageSize) + kExpectedIncompleteStepCount;
+    if (query.counts_lost_versions) request.assessed_step_count = 0;
     request.limit = std::max(request.limit, request.assessed_step_count);
     const Result<StepCounts> totals = co_await CountSteps(request, max_step);
     ROSTRUM_CO_RETURN_IF_ERROR(totals);
@@ -410,10 +407,15 @@ Task<Result<StepSearch::Outcome>> StepSearch::SearchSteps(const Query& query) {
       outcome.precedes_recovery |= total.precedes_recovery;
       const bool has_run = query.uses_run_name_counts && total.run_name_count != 0;
       const uint64_t name_count = has_run ? total.run_name_count : query.name_count;
-      const uint64_t intact_count = total.GetTotal() - total.lost_count;
+      const uint64_t intact_count =
+          total.GetTotal() - (query.counts_lost_versions ? 0 : total.lost_count);
       outcome.has_raced_retention |=
           intact_count < name_count && intact_count + total.retired_count >= name_count;
       if (total.GetTotal() < name_count) continue;
+      if (query.counts_lost_versions) {
+        outcome.step = step;
+        co_return outcome;
+      }
       if (total.unassessed_count > 0) {
         max_step = step;
         break;

@@ -43,7 +43,7 @@ class StepSearch {
   Task<Result<std::optional<int64_t>>> FindCompleteStep(FindCompleteStepRequest request);
   // Judges each step by the name_count of its run, or by `name_count` if the stream has had none.
   Task<Result<ResumeStep>> FindResumeStep(BeginRunRequest request, bool is_fenced);
-  // Returns the names that have put `step`.
+  // Returns the names that have put `step`, or none if they are many or some versions have retired.
   Task<Result<std::vector<std::string>>> ListStepNames(std::string stream, int64_t step);
   // Returns the `keep_steps`th readable step from `newest_complete_step` downwards.
   Task<Result<Floor>> FindFloor(std::string stream, int64_t newest_complete_step,
@@ -55,8 +55,7 @@ class StepSearch {
                                                          std::optional<int64_t>& max_step);
   // Sums the counts of the matching names. No name may match two `patterns`.
   Task<Result<PublisherCounts>> CountPublishers(std::vector<std::string> patterns,
-                                                std::vector<int64_t> steps,
-                                                bool lists_names = false);
+                                                std::vector<int64_t> steps);
 
  private:
   struct Query {
@@ -67,6 +66,7 @@ class StepSearch {
     int64_t max_step = kMaxStep;
     uint64_t step_count = 1;              // The search ends at this many usable steps.
     bool requires_readable_step = false;  // If false, a step that may become readable is usable.
+    bool counts_lost_versions = false;    // Any step with enough versions is usable.
     std::set<NodeId> unresponsive_nodes;  // They count as suspects.
     LossPolicy loss_policy = LossPolicy::kFail;
     std::vector<Duration> start_times;  // See CountStepsRequest.
@@ -85,8 +85,8 @@ class StepSearch {
     std::optional<RevocableLoss> revocable_loss;
   };
 
-  using SearchKey =
-      std::tuple<std::string, uint64_t, LossPolicy>;  // With the pattern and name_count.
+  // The fields of a FindCompleteStepRequest, from `pattern` on, without its epoch.
+  using SearchKey = std::tuple<std::string, uint64_t, LossPolicy, bool>;
   using SharedResult = Future<Result<std::optional<int64_t>>>;
 
   Task<> RunSharedSearches(SearchKey key);

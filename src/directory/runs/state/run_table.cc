@@ -15,6 +15,7 @@ constexpr uint64_t kTreeNodeBytes = 64;
 constexpr uint64_t kStreamRunsBytes = 984;
 constexpr uint64_t kStartedRunBytes = 56;
 constexpr uint64_t kRollbackBytes = 80;
+constexpr uint64_t kMergedRollbackBytes = 16;
 constexpr uint64_t kRelease2StreamRunsBytes = 680;
 constexpr uint64_t kRelease2RollbackBytes = 72;
 constexpr uint64_t kStringBytes = 32;
@@ -52,6 +53,21 @@ Status CheckFence(const RunRecord& record, const std::string& name, RunId run) {
 
 using RollbackIterator = std::vector<Rollback>::iterator;
 
+// Call before MergeRollbacks.
+void RecordMergedRollbacks(Rollback& earlier, Rollback& later, StreamRuns& runs) {
+  std::vector<MergedRollback> merged = std::move(earlier.merged_rollbacks);
+  runs.merged_rollback_count -= merged.size();
+  for (const Rollback* rollback : {&earlier, &later}) {
+    if (runs.IsMerged(*rollback)) continue;
+    const int64_t step = rollback->step.value_or(kMinStep);
+    while (!merged.empty() && merged.back().step >= step) merged.pop_back();
+    merged.push_back({rollback->revision, step});
+  }
+  if (merged.size() > RunTable::kMaxMergedRollbackCount) merged.erase(merged.begin() + 1);
+  runs.merged_rollback_count += merged.size();
+  later.merged_rollbacks = std::move(merged);
+}
+
 void MergeRollbacks(RollbackIterator earlier, RollbackIterator later, StreamRuns& runs) {
   later->step = std::min(earlier->step, later->step);
   later->log_times.clear();
@@ -80,7 +96,8 @@ uint64_t RunTable::EstimateMemory(std::string_view stream, const StreamRuns& run
          (runs.pending_steps.size() + runs.incomplete_steps.size() +
           runs.name_statistics.completion_counts.size() + runs.name_statistics.late_counts.size()) *
              kTreeNodeBytes +
-         runs.complete_steps.size() * sizeof(int64_t) + EstimateAcknowledgedStepMemory(runs);
+         runs.complete_steps.size() * sizeof(int64_t) + EstimateAcknowledgedStepMemory(runs) +
+         runs.merged_rollback_count * kMergedRollbackBytes;
 }
 
 void RunTable::UseRelease2Sizes(bool uses_release2_sizes) {
@@ -214,6 +231,7 @@ void RunTable::AppendRollback(const std::string& stream, const Rollback& rollbac
     const auto second =
         std::ranges::find(std::min(first + 1, aged), aged, aged->patterns, &Rollback::patterns);
     if (second == aged) return;
+    if (rules_ >= ShardRules::kRelease5) RecordMergedRollbacks(*first, *second, runs);
     if (rules_ >= ShardRules::kRelease3Revision2) {
       second->is_merged = true;
     } else {
@@ -365,6 +383,9 @@ void RunTable::RestoreRuns(const RestoreRunsRequest& request, StreamRuns& runs) 
   runs.record_time = time_;
   if (map_.GetShard(request.stream) == request.shard) runs.decided_record = runs.record;
   runs.rollbacks = history->rollbacks;
+  runs.merged_rollback_count = 0;
+  for (const Rollback& rollback : runs.rollbacks)
+    runs.merged_rollback_count += rollback.merged_rollbacks.size();
   runs.pending_steps = history->pending_steps;
   runs.incomplete_steps = history->incomplete_steps;
   runs.complete_steps = history->complete_steps;
@@ -418,6 +439,8 @@ Status RunTable::CheckCommit(const CommitRequest& request, std::optional<NameId>
   const std::string& name = request.object.name;
   const VersionMetadata& metadata = request.metadata;
   const RunRecord& record = GetStream(name).record;
+  // See CheckProvisionalFence.
+  if (rules_ >= ShardRules::kRelease5 && record.run.id == 0 && metadata.run == 0) return {};
   ROSTRUM_RETURN_IF_ERROR(CheckFence(record, name, metadata.run));
   const RunDefinition& run = record.run;
   if (run.id == 0) return {};
@@ -488,6 +511,13 @@ Status RunTable::CheckStepExceeds(const CommitRequest& request, std::optional<Na
   return MakeError(step == bound ? ErrorCode::kAlreadyExists : ErrorCode::kInvalidArgument,
                    "step {} of name {:?} must exceed {}, {} run {}", step, name, bound,
                    bound_description, run.id);
+}
+
+Status RunTable::CheckProvisionalFence(const CommitRequest& request) const {
+  if (!GetStream(request.object.name).record.is_fenced) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "the put of {:?} waits for the result of its stream's first begin_run",
+                   request.object.name);
 }
 
 // A put below the highest pending step is exempt, because it may complete a step.
@@ -607,10 +637,15 @@ int64_t RunTable::GetRollbackStep(std::string_view name, Revision revision) cons
   int64_t step = kMaxStep;
   for (auto rollback = std::ranges::upper_bound(runs.rollbacks, revision, {}, &Rollback::revision);
        rollback != runs.rollbacks.end(); ++rollback) {
-    // A merged one can have the step of a rollback before `revision`, or of other names.
-    if (runs.IsMerged(*rollback)) continue;
-    if (std::ranges::any_of(rollback->patterns, matches))
+    if (std::ranges::none_of(rollback->patterns, matches)) continue;
+    if (!runs.IsMerged(*rollback)) {
       step = std::min(step, rollback->step.value_or(kMinStep));
+      continue;
+    }
+    // Its own step can be that of a rollback before `revision`, or of other names.
+    const auto& merged = rollback->merged_rollbacks;
+    const auto first = std::ranges::upper_bound(merged, revision, {}, &MergedRollback::revision);
+    if (first != merged.end()) step = std::min(step, first->step);
   }
   return step;
 }

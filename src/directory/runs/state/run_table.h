@@ -54,6 +54,7 @@ struct StreamRuns {
   // consumed step from one that retired unread. An import or an earlier release has none.
   std::map<std::string, std::vector<int64_t>> acknowledged_steps;
   bool records_acknowledged_steps = false;
+  uint64_t merged_rollback_count = 0;  // The total size of Rollback::merged_rollbacks.
 
   bool HasOnlyDerivedFlag() const {
     return is_derived && record.revision == 0 && decided_record.revision == 0 && runs.empty() &&
@@ -78,6 +79,8 @@ class RunTable {
  public:
   // Older rollbacks of a stream reach a subscription as one event, if they have the same patterns.
   static constexpr size_t kMaxRollbackCount = 1024;
+  // Of Rollback::merged_rollbacks. Beyond it, the oldest ones are forgotten, except for the lowest.
+  static constexpr size_t kMaxMergedRollbackCount = 65536;
   // From this count, a rollback with a new pattern is refused, unless it covers the stream.
   static constexpr size_t kMaxStoredRollbackCount = 32 * kMaxRollbackCount;
   // A put that lags by more complete steps than this is refused.
@@ -115,6 +118,9 @@ class RunTable {
   Status CheckRollbackLimit(const std::string& pattern) const;
   // Checks a put's run and step. An error is final for the put.
   Status CheckCommit(const CommitRequest& request, std::optional<NameId> name_id) const;
+  // Call after CheckCommit. Fails with kUnavailable while a stream's first begin_run, which may
+  // still be refused, has fenced it.
+  Status CheckProvisionalFence(const CommitRequest& request) const;
   // Fails with kBackpressure if the put would take the counts of its stream's pending steps beyond
   // their share of the shard's budget.
   Status CheckPendingStepLimit(const CommitRequest& request, uint64_t memory_budget_bytes) const;
