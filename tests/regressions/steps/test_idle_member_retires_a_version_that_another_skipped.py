@@ -34,7 +34,7 @@ def count_retired_unread_versions(start_cluster, has_idle_member):
     def poll_steps():
         with cluster.connect("n1").subscribe_steps("field", GROUP) as idle_member:
             while not is_done.is_set():
-                assert idle_member.poll(0) is None
+                idle_member.poll(0)  # After a change of leader, it can receive a held step.
 
     with client.subscribe_steps("field", GROUP) as member:
         steps = [member.poll(30) for _ in range(STEP_COUNT)]

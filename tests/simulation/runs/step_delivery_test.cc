@@ -34,5 +34,21 @@ TEST(StepDeliveryTest, WaitingReaderDoesNotWaitForTheRunsRecord) {
   }
 }
 
+TEST(StepDeliveryTest, ListingOutlastsThePollsWait) {
+  RunSpace space;
+  ASSERT_TRUE(space.BeginRun().ok());
+  space.PutStep(1, 1);
+  space.loop.RunFor(1s);
+  const session::PollStepRequest poll{.member = {"s"},
+                                      .cursor = *space.Call(session::BeginStepsRequest{"s"})};
+  // The scan fits in the poll's two suspicion timeouts, but the listing after it does not.
+  const Duration delay = space.GetView().settings().GetSuspicionTimeout() * 5 / 4;
+  const NodeId reader = space.space.hosts().front().id;
+  for (const auto& [group, leader] : space.GetView().snapshot().leaders) {
+    if (leader != reader) space.space.network().SetLinkDelay(leader, reader, delay);
+  }
+  EXPECT_TRUE(space.Call(poll)->step);
+}
+
 }  // namespace
 }  // namespace rostrum
