@@ -55,7 +55,11 @@ Node::Node(NodeEnvironment environment)
       admin_(AdminService::Create(environment_.data_rpc, data_view_, leaders_,
                                   {.get_usage = [this] { return GetUsage(); },
                                    .stop_claiming = [this] { StopClaiming(); },
-                                   .flush_replicas = [this] { return SyncAllReplicas(); },
+                                   .flush_replicas =
+                                       [this] {
+                                         environment_.on_flush();
+                                         return SyncAllReplicas();
+                                       },
                                    .stop_process = environment_.on_shutdown,
                                    .is_exiting = [this] { return data_view_.is_exiting(); }})),
       consensus_view_(environment_.consensus_rpc.loop(), environment_.contact.GetId(),
@@ -105,6 +109,7 @@ NodeUsage Node::GetUsage() const {
   usage.slow_paths = environment_.transfer.ListSlowPaths();
   if (usage.disk_error.empty()) usage.disk_error = holder_->DescribeReadErrors();
   usage.has_unreported_copies = holder_->HasUnreportedCopies();
+  usage.has_unscanned_files = holder_->HasUnscannedFiles();
   usage.unknown_copy_count = holder_->CountUnknownCopies();
   std::ranges::move(ListRecentShortages(), std::back_inserter(usage.limits));
   usage.cpu_time = environment_.get_cpu_time();

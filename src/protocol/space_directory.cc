@@ -13,6 +13,8 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/file_access.h"
+#include "base/trusted_files.h"
+#include "protocol/codec.h"
 #include "protocol/json_file.h"
 #include "protocol/names.h"
 
@@ -34,6 +36,9 @@ constexpr std::string_view kHostsDirectory = "contacts-by-host";
 constexpr std::string_view kShutdownDirectory = "shutdown-records";
 constexpr std::string_view kRemovedDirectory = "removed-nodes";
 constexpr std::string_view kStoppedFile = "stopped";
+// Before release 0.5, the file had only the log positions, which start with 0 only if they end
+// there.
+constexpr std::string_view kShutdownRecordHeader("\0rostrum-shutdown", 17);
 constexpr uint64_t kMaxFileBytes = 64 * kKiB;
 
 // Returns no value if `file_name` is not a result of EscapeLabel, such as a temporary file.
@@ -99,7 +104,7 @@ Status CheckFilesArePrivate(const fs::path& directory) {
        {kTokenFile, kSettingsFile, kInitializedFile, kStoppedFile, kSavedOptionsFile,
         kContactsDirectory, kHostsDirectory, kShutdownDirectory, kRemovedDirectory,
         kRecoveriesDirectory, kUnfinishedRestoreFile, kAncestryFile, kProcessRecordDirectory,
-        kLogDirectory, kNodeNamesFile}) {
+        kLogDirectory, kNodeNamesFile, kMemberListFile}) {
     const fs::path path = directory / name;
     const Status ownership = CheckIsOwned(path);
     if (ownership.code() != ErrorCode::kNotFound) ROSTRUM_RETURN_IF_ERROR(ownership);
@@ -120,7 +125,7 @@ Status CheckHasNoForeignEntries(const fs::path& directory) {
   for (const std::string_view name :
        {kContactsDirectory, kHostsDirectory, kShutdownDirectory, kRemovedDirectory,
         kRecoveriesDirectory, kStoppedFile, kInitializedFile, kUnfinishedRestoreFile, kAncestryFile,
-        kSavedOptionsFile, kNodeNamesFile}) {
+        kSavedOptionsFile, kNodeNamesFile, kMemberListFile}) {
     std::error_code error;
     // A space, also one that is being created at this moment, writes its token first.
     if (fs::is_empty(directory / name, error) || error || CanOpenFile(directory / kTokenFile) ||
@@ -135,7 +140,7 @@ Status CheckHasNoForeignEntries(const fs::path& directory) {
 }
 
 Result<SpaceSettings> ReadSettings(const fs::path& path) {
-  const Result<Bytes> text = ReadFile(path, kMaxFileBytes);
+  const Result<Bytes> text = ReadTrustedFile(path, kMaxFileBytes);
   ROSTRUM_RETURN_IF_ERROR(text);
   if (text->empty()) return MakeError(ErrorCode::kNotFound, "{:?} is empty", path.string());
   Result<SpaceSettings> settings = ParseSettings(AsText(*text));
@@ -164,7 +169,7 @@ Result<SpaceSettings> ReadSpaceSettings(const fs::path& directory) {
 }
 
 Result<SpaceToken> ReadToken(const fs::path& path) {
-  const Result<Bytes> text = ReadFile(path, kMaxFileBytes);
+  const Result<Bytes> text = ReadTrustedFile(path, kMaxFileBytes);
   ROSTRUM_RETURN_IF_ERROR(text);
   SpaceToken token{};
   size_t byte_count = 0;
@@ -186,6 +191,30 @@ Status CheckIsNotReplaced(const SpaceDirectory& space) {
                    space.path().string());
 }
 
+// Returns an empty record for a damaged file, which is always safe for a start.
+ShutdownRecord DecodeShutdownRecord(const Bytes& contents) {
+  if (!AsText(contents).starts_with(kShutdownRecordHeader)) return {.log_positions = contents};
+  const auto record =
+      Decode<ShutdownRecord>(ByteView(contents).subspan(kShutdownRecordHeader.size()));
+  return record.ok() ? *record : ShutdownRecord();
+}
+
+// Earlier releases also stored positions in a directory that no other node shared.
+bool MayBeRestoredCopy(const SpaceDirectory& space, const ShutdownRecord& record) {
+  if (record.socket_name.empty()) {
+    const Result<std::vector<std::string>> names = space.ListNodeNames();
+    return !names.ok() || names->size() <= 1;
+  }
+  const Result<uint64_t> directory_id = space.GetDirectoryId();
+  return !directory_id.ok() || *directory_id != record.space_directory_id;
+}
+
+bool IsOfEarlierProcess(const SpaceDirectory& space, std::string_view node_name,
+                        const ShutdownRecord& record) {
+  const Result<NodeContact> contact = space.ReadContact(node_name);
+  return contact.ok() && contact->socket_name != record.socket_name;
+}
+
 }  // namespace
 
 Result<fs::path> ResolveSpacePath(std::string_view path) {
@@ -200,6 +229,16 @@ Result<fs::path> ResolveSpacePath(std::string_view path) {
   fs::path absolute_path = fs::absolute(path, error);
   if (!error) return absolute_path;
   return MakeError(ErrorCode::kInvalidArgument, "space {:?}: {}", path, error.message());
+}
+
+Status CheckRestoreIsFinished(const fs::path& space_path) {
+  const Status status = ReadTrustedFile(space_path / kUnfinishedRestoreFile, 0).status();
+  if (status.code() == ErrorCode::kNotFound) return {};
+  ROSTRUM_RETURN_IF_ERROR(status);
+  return MakeError(ErrorCode::kUnavailable,
+                   "the restore of space {:?} has not finished; if it failed, run `rostrum down "
+                   "--discard`, and then `rostrum up --restore` again",
+                   space_path.string());
 }
 
 std::string EscapeLabel(std::string_view label) {
@@ -222,7 +261,7 @@ Status ValidateContact(const NodeContact& contact) {
 Result<SpaceDirectory> SpaceDirectory::Create(const fs::path& path, const SpaceSettings& settings) {
   ROSTRUM_RETURN_IF_ERROR(ValidateSettings(settings));
   ROSTRUM_CHECK(sodium_init() >= 0);
-  ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path));
+  ROSTRUM_RETURN_IF_ERROR(PreparePrivateDirectory(path));
   ROSTRUM_RETURN_IF_ERROR(CheckFilesArePrivate(path));
   ROSTRUM_RETURN_IF_ERROR(CheckHasNoForeignEntries(path));
   // The settings file is the commit point, so the token of an interrupted Create is reused.
@@ -252,6 +291,9 @@ Result<SpaceDirectory> SpaceDirectory::Open(const fs::path& path) {
   ROSTRUM_RETURN_IF_ERROR(settings);
   const Result<SpaceToken> token = ReadToken(path / kTokenFile);
   ROSTRUM_RETURN_IF_ERROR(token);
+  // This follows the reads, so that a mistyped path keeps its mode. Releases before 0.5 left the
+  // mode of an existing directory unchanged.
+  ROSTRUM_RETURN_IF_ERROR(OpenPrivateDirectory(path));
   SpaceDirectory space;
   space.path_ = path;
   space.settings_ = *settings;
@@ -333,36 +375,50 @@ Status SpaceDirectory::Remove() const {
   // An interrupted removal must not leave a usable token without the `initialized` file.
   for (const std::string_view name :
        {kHostsDirectory, kContactsDirectory, kShutdownDirectory, kRemovedDirectory,
-        kRecoveriesDirectory, kStoppedFile, kSettingsFile, kTokenFile, kInitializedFile}) {
+        kRecoveriesDirectory, kStoppedFile, kMemberListFile, kSettingsFile, kTokenFile,
+        kInitializedFile}) {
     ROSTRUM_RETURN_IF_ERROR(CheckIsNotReplaced(*this));
     ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(path_ / name));
   }
   return {};
 }
 
-Status SpaceDirectory::WriteShutdownRecord(std::string_view node_name, ByteView record) const {
+Status SpaceDirectory::WriteShutdownRecord(std::string_view node_name,
+                                           ShutdownRecord record) const {
   ROSTRUM_RETURN_IF_ERROR(CheckIsNotReplaced(*this));
+  if (IsOfEarlierProcess(*this, node_name, record)) return {};
+  if (const Result<uint64_t> id = GetDirectoryId(); id.ok()) record.space_directory_id = *id;
+  const std::string contents = fmt::format("{}{}", kShutdownRecordHeader, AsText(Encode(record)));
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path_ / kShutdownDirectory));
-  return WriteFileAtomically(path_ / kShutdownDirectory / EscapeLabel(node_name), record);
+  return WriteFileAtomically(path_ / kShutdownDirectory / EscapeLabel(node_name),
+                             AsBytes(contents));
 }
 
-Result<Bytes> SpaceDirectory::TakeShutdownRecord(std::string_view node_name) const {
+Result<ShutdownRecord> SpaceDirectory::TakeShutdownRecord(std::string_view node_name) const {
   const fs::path path = path_ / kShutdownDirectory / EscapeLabel(node_name);
-  Result<Bytes> record = ReadFile(path, kMaxFileBytes);
-  if (record.code() == ErrorCode::kNotFound) return Bytes();
-  ROSTRUM_RETURN_IF_ERROR(record);
+  const Result<Bytes> contents = ReadTrustedFile(path, kMaxFileBytes);
+  if (contents.code() == ErrorCode::kNotFound) return ShutdownRecord();
+  ROSTRUM_RETURN_IF_ERROR(contents);
   if (unlink(path.c_str()) != 0) return MakeSystemError("unlink " + path.string());
   ROSTRUM_RETURN_IF_ERROR(SyncDirectory(path.parent_path()));
+  ShutdownRecord record = DecodeShutdownRecord(*contents);
+  if (MayBeRestoredCopy(*this, record)) record.log_positions.clear();
   return record;
 }
 
-bool SpaceDirectory::HasShutdownRecord(std::string_view node_name) const {
-  return CanOpenFile(path_ / kShutdownDirectory) &&
-         CanOpenFile(path_ / kShutdownDirectory / EscapeLabel(node_name));
+bool SpaceDirectory::HasShutdownRecord(std::string_view node_name,
+                                       Incarnation min_incarnation) const {
+  if (!CanOpenFile(path_ / kShutdownDirectory)) return false;
+  const Result<Bytes> contents =
+      ReadTrustedFile(path_ / kShutdownDirectory / EscapeLabel(node_name), kMaxFileBytes);
+  if (!contents.ok()) return false;
+  const ShutdownRecord record = DecodeShutdownRecord(*contents);
+  if (record.socket_name.empty()) return !record.log_positions.empty();
+  return record.incarnation >= min_incarnation && !IsOfEarlierProcess(*this, node_name, record);
 }
 
 Status SpaceDirectory::MarkStopped() const {
-  return OpenFile(path_ / kStoppedFile, O_WRONLY | O_CREAT).status();
+  return OpenTrustedFile(path_ / kStoppedFile, O_WRONLY | O_CREAT).status();
 }
 
 bool SpaceDirectory::IsMarkedStopped() const { return CanOpenFile(path_ / kStoppedFile); }
@@ -371,7 +427,8 @@ Status SpaceDirectory::MarkNodeRemoved(std::string_view node_name) const {
   ROSTRUM_RETURN_IF_ERROR(CheckIsNotReplaced(*this));
   const std::string file_name = EscapeLabel(node_name);
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path_ / kRemovedDirectory));
-  ROSTRUM_RETURN_IF_ERROR(OpenFile(path_ / kRemovedDirectory / file_name, O_WRONLY | O_CREAT));
+  ROSTRUM_RETURN_IF_ERROR(
+      OpenTrustedFile(path_ / kRemovedDirectory / file_name, O_WRONLY | O_CREAT));
   if (const Result<NodeContact> contact = ReadContact(node_name); contact.ok())
     unlink((path_ / kHostsDirectory / EscapeLabel(contact->host) / file_name).c_str());
   return RemoveFile(path_ / kContactsDirectory / file_name);
@@ -396,7 +453,7 @@ Status SpaceDirectory::WriteContact(const NodeContact& contact) const {
   ROSTRUM_RETURN_IF_ERROR(WriteJsonFile(path_ / kContactsDirectory / file_name, contact));
   const fs::path host_directory = path_ / kHostsDirectory / EscapeLabel(contact.host);
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(host_directory));
-  return OpenFile(host_directory / file_name, O_WRONLY | O_CREAT).status();
+  return OpenTrustedFile(host_directory / file_name, O_WRONLY | O_CREAT).status();
 }
 
 Result<NodeContact> SpaceDirectory::ReadContact(std::string_view node_name) const {

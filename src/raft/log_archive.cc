@@ -4,7 +4,10 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <cstdio>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -12,6 +15,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/trusted_files.h"
 #include "protocol/codec.h"
 #include "raft/log_file.h"
 #include "raft/record_file.h"
@@ -71,7 +75,7 @@ class ArchiveWriter {
 
  private:
   Status AppendFile(const std::filesystem::path& directory, ArchivePart part) {
-    const Result<FileDescriptor> source = OpenFile(GetPartPath(directory, part), O_RDONLY);
+    const Result<FileDescriptor> source = OpenTrustedFile(GetPartPath(directory, part), O_RDONLY);
     if (source.code() == ErrorCode::kNotFound) return {};
     ROSTRUM_RETURN_IF_ERROR(source);
     const Result<uint64_t> size = ReadSize(*source);
@@ -100,11 +104,43 @@ class ArchiveWriter {
 Status ExtractPart(const ArchivePart& part, const std::filesystem::path& directory) {
   const std::filesystem::path path = GetPartPath(directory, part);
   ROSTRUM_RETURN_IF_ERROR(CreateDurableDirectory(path.parent_path()));
-  const Result<FileDescriptor> file = OpenFile(path, O_WRONLY | O_CREAT);
+  const Result<FileDescriptor> file = OpenTrustedFile(path, O_WRONLY | O_CREAT);
   ROSTRUM_RETURN_IF_ERROR(file);
   ROSTRUM_RETURN_IF_ERROR(WriteAt(*file, part.offset, part.data));
   ROSTRUM_RETURN_IF_ERROR(SyncData(*file));
   return SyncDirectory(path.parent_path());
+}
+
+struct LogSummary {
+  LogPosition position;  // That of an erased log is its vote floor.
+  bool is_stale = true;
+};
+
+Result<LogSummary> SummarizeLog(const std::filesystem::path& group_path) {
+  std::error_code error;
+  if (!std::filesystem::exists(group_path, error) && !error) return LogSummary();
+  StoredGroup stored;
+  ROSTRUM_RETURN_IF_ERROR(LogFile(group_path).Load(stored));
+  const LogPosition position = std::max(stored.GetLastPosition(), stored.hard_state.vote_floor);
+  return LogSummary{position, stored.hard_state.is_stale || position == LogPosition{}};
+}
+
+Result<bool> IsLogSuperseded(const std::filesystem::path& group_path,
+                             const std::filesystem::path& source_path, bool is_source_current) {
+  const Result<LogSummary> source = SummarizeLog(source_path);
+  ROSTRUM_RETURN_IF_ERROR(source);
+  if (is_source_current && !source->is_stale) return true;
+  const Result<LogSummary> local = SummarizeLog(group_path);
+  ROSTRUM_RETURN_IF_ERROR(local);
+  return local->position <= source->position;
+}
+
+Status MarkLogStale(const std::filesystem::path& group_path) {
+  LogFile log(group_path);
+  StoredGroup stored;
+  ROSTRUM_RETURN_IF_ERROR(log.Load(stored));
+  stored.hard_state.is_stale = true;
+  return log.Write({stored.hard_state, stored.GetLastPosition(), {}, stored.commit_index});
 }
 
 }  // namespace
@@ -112,7 +148,7 @@ Status ExtractPart(const ArchivePart& part, const std::filesystem::path& directo
 Status WriteLogArchive(const std::filesystem::path& directory, const std::filesystem::path& path) {
   const Result<std::vector<uint64_t>> groups = ListNumberedFiles(directory, kGroupPrefix);
   ROSTRUM_RETURN_IF_ERROR(groups);
-  Result<FileDescriptor> file = OpenFile(path, O_WRONLY | O_CREAT | O_TRUNC);
+  Result<FileDescriptor> file = OpenTrustedFile(path, O_WRONLY | O_CREAT | O_TRUNC);
   ROSTRUM_RETURN_IF_ERROR(ClassifyWriteError(file.status()));
   ArchiveWriter writer(std::move(*file));
   for (const uint64_t group : *groups)
@@ -122,7 +158,7 @@ Status WriteLogArchive(const std::filesystem::path& directory, const std::filesy
 
 Status ExtractLogArchive(const std::filesystem::path& path,
                          const std::filesystem::path& directory) {
-  const Result<FileDescriptor> file = OpenFile(path, O_RDONLY);
+  const Result<FileDescriptor> file = OpenTrustedFile(path, O_RDONLY);
   ROSTRUM_RETURN_IF_ERROR(file);
   const Result<uint64_t> size = ReadSize(*file);
   ROSTRUM_RETURN_IF_ERROR(size);
@@ -149,17 +185,32 @@ Status ExtractLogArchive(const std::filesystem::path& path,
   }
 }
 
+Status MergeLogs(const std::filesystem::path& source, bool is_source_current,
+                 const std::filesystem::path& directory) {
+  ROSTRUM_RETURN_IF_ERROR(CreateDurableDirectory(directory));
+  std::set<uint64_t> groups;
+  for (const std::filesystem::path& parent : {source, directory}) {
+    const Result<std::vector<uint64_t>> numbers = ListNumberedFiles(parent, kGroupPrefix);
+    ROSTRUM_RETURN_IF_ERROR(numbers);
+    groups.insert(numbers->begin(), numbers->end());
+  }
+  for (const uint64_t group : groups) {
+    const std::filesystem::path path = GetGroupPath(directory, group);
+    const std::filesystem::path source_path = GetGroupPath(source, group);
+    const Result<bool> is_superseded = IsLogSuperseded(path, source_path, is_source_current);
+    ROSTRUM_RETURN_IF_ERROR(is_superseded);
+    ROSTRUM_RETURN_IF_ERROR(*is_superseded ? RemoveRecursively(path) : MarkLogStale(path));
+    if (*is_superseded && std::rename(source_path.c_str(), path.c_str()) != 0 && errno != ENOENT)
+      return MakeSystemError("rename " + source_path.string());
+  }
+  return SyncDirectory(directory);
+}
+
 Status MarkLogsStale(const std::filesystem::path& directory) {
   const Result<std::vector<uint64_t>> groups = ListNumberedFiles(directory, kGroupPrefix);
   ROSTRUM_RETURN_IF_ERROR(groups);
-  for (const uint64_t group : *groups) {
-    LogFile log(GetGroupPath(directory, group));
-    StoredGroup stored;
-    ROSTRUM_RETURN_IF_ERROR(log.Load(stored));
-    stored.hard_state.is_stale = true;
-    ROSTRUM_RETURN_IF_ERROR(
-        log.Write({stored.hard_state, stored.GetLastPosition(), {}, stored.commit_index}));
-  }
+  for (const uint64_t group : *groups)
+    ROSTRUM_RETURN_IF_ERROR(MarkLogStale(GetGroupPath(directory, group)));
   return {};
 }
 
