@@ -1,4 +1,4 @@
-"""Deletions of other streams end no step subscription, and a forgotten one of its own is an error."""
+"""Deletions of other streams end no step subscription. A forgotten one of its own is an error."""
 
 import uuid
 
