@@ -8,10 +8,14 @@ from rostrum.objects import VersionInfo
 _Timeout: TypeAlias = float | None
 # (recipe, [(name, version)], parameters)
 Lineage: TypeAlias = tuple[str, list[tuple[str, int]], str]
+# A Lineage, and single_replica.
+PutLineage: TypeAlias = tuple[str, list[tuple[str, int]], str, bool]
 # (source, origin, number)
 _Sequence: TypeAlias = tuple[int, int, int]
 # (step, attributes, sequence, lineage, run)
-PutOptions: TypeAlias = tuple[int | None, str, int | _Sequence | None, Lineage | None, int | None]
+PutOptions: TypeAlias = tuple[
+    int | None, str, int | _Sequence | None, PutLineage | None, int | None
+]
 # (version, step, newer_than)
 _Selector: TypeAlias = tuple[int | None, int | None, int | None]
 # (name, version, step, size, checksum, attributes, [(node, rack)], lineage, relies_on_lineage, run,
@@ -59,11 +63,14 @@ class Writer:
     def abort(self) -> None: ...
 
 class NameIterator:
-    def get_next(self, timeout: _Timeout, /) -> Info | None: ...
+    def fetch_next(self, timeout: _Timeout, infos: list[Info], /) -> bool: ...
+
+class VersionPage:
+    def export(self) -> list[VersionInfo]: ...
 
 class VersionIterator:
     def get_epoch(self) -> int: ...
-    def get_next_page(self, timeout: _Timeout, /) -> list[VersionInfo]: ...
+    def fetch_page(self, timeout: _Timeout, pages: list[VersionPage], /) -> bool: ...
 
 class Step:
     def describe(self) -> tuple[int, int, int, dict[str, int]]: ...

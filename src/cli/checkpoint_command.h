@@ -16,6 +16,6 @@ Status WriteAncestry(const SpaceDirectory& space, const SpaceAncestry& ancestry)
 // can therefore neither be resumed nor replace its checkpoint.
 Status MarkRestoreStarted(const SpaceDirectory& space);
 Status RestoreSpace(const SpaceDirectory& space, const std::filesystem::path& checkpoint_path,
-                    const CheckpointManifest& manifest, Duration request_timeout);
+                    const OpenedCheckpoint& checkpoint, Duration request_timeout);
 
 }  // namespace rostrum

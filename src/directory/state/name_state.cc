@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxPageNames = 256;
 constexpr size_t kMaxPageVersions = 65536;
 constexpr size_t kMaxPageHistoryBytes = 4 * kMiB;
+constexpr size_t kMaxVersionsPerHistoryPage = 8192;
 
 // The contents of NameState::history. Archives store it, so only append to it.
 struct NameHistory {
@@ -42,14 +43,39 @@ boost::container::flat_map<Version, uint64_t> ListOrigins(const Catalog& catalog
   return origins;
 }
 
+// Its cost grows with the number of ranges instead of versions.
+VersionSet ListLiveVersions(const Catalog& catalog, NameId name) {
+  VersionSet versions;
+  for (std::span<const VersionId> ids = catalog.GetVersions(name); !ids.empty();) {
+    const Version first = catalog.GetVersion(ids.front()).version;
+    size_t count = 1;
+    // The step doubles while the numbers are consecutive, and halves otherwise.
+    for (size_t step = 1; step > 0;) {
+      const size_t index = count + step - 1;
+      const bool is_consecutive =
+          index < ids.size() && catalog.GetVersion(ids[index]).version == first + index;
+      if (is_consecutive) count += step;
+      step = is_consecutive ? 2 * step : step / 2;
+    }
+    versions.InsertRange({first, first + count - 1});
+    ids = ids.subspan(count);
+  }
+  return versions;
+}
+
 NameState DescribeName(const Catalog& catalog, NameId name, const NameRow& row) {
   NameState state{.name = std::string(row.name()),
                   .latest_version = row.latest_version,
+                  .live_versions = ListLiveVersions(catalog, name),
                   .acknowledgements = ListConsumedVersions(row)};
   for (const auto& [version, groups] : row.details->lost_acknowledgements) {
     if (!catalog.GetVersion(catalog.FindVersion(name, version).value()).is_lost) continue;
     for (const auto& group : groups) state.skipped_versions[group].InsertRange({version, version});
   }
+  return state;
+}
+
+Bytes EncodeHistory(const Catalog& catalog, NameId name, const NameRow& row) {
   NameHistory history{.sequences = row.sequences,
                       .steps = row.steps,
                       .origins = ListOrigins(catalog, name, row),
@@ -67,15 +93,50 @@ NameState DescribeName(const Catalog& catalog, NameId name, const NameRow& row) 
   history.retained_sequences = row.details->retained_sequences;
   for (const VersionId id : catalog.GetVersions(name)) {
     const VersionRow& version = catalog.GetVersion(id);
-    state.live_versions.InsertRange({version.version, version.version});
     for (const StoredSequence& sequence : version.sequence) {
       history.version_sequences[version.version] = sequence;
     }
     if (version.step_state == StepState::kSuperseded)
       history.superseded_versions.push_back(version.version);
   }
-  state.history = Encode(history);
-  return state;
+  return Encode(history);
+}
+
+Status MakeMalformedHistoryError(const std::string& name) {
+  return MakeError(ErrorCode::kInvalidArgument, "the history of {:?} is malformed", name);
+}
+
+// Gives a reclaimed name its row.
+Status CheckNameIsRestorable(Catalog& catalog, const ClusterMap& map,
+                             const RestoreNameRequest& request) {
+  if (map.MayBeDeletedAfter(request.name, request.call_epoch)) {
+    return MakeError(ErrorCode::kNotFound, "the stream of {:?} was deleted during the import",
+                     request.name);
+  }
+  const std::optional<NameId> name = catalog.FindNameForUpdate(request.name);
+  const Version version = name ? catalog.GetName(*name).latest_version : 0;
+  if (version == request.expected_version || version == request.latest_version) return {};
+  return MakeError(ErrorCode::kAlreadyExists,
+                   "name {:?} is at version {}, but the import expected {}", request.name, version,
+                   request.expected_version);
+}
+
+// A paused worker can repeat its request after the restore, and must not undo later changes. Only a
+// history imports an origin for the last version.
+bool HasRestoredHistory(const NameRow& row, const RestoreNameRequest& request) {
+  return row.latest_version == request.latest_version &&
+         row.details->imported_origins.contains(row.latest_version);
+}
+
+void RestoreVersionDetails(Catalog& catalog, NameId name, const NameHistory& history) {
+  for (const auto& [number, sequence] : history.version_sequences) {
+    if (const auto id = catalog.FindVersion(name, number)) {
+      catalog.GetMutableVersion(*id).sequence.GetMutableValue() = sequence;
+    }
+  }
+  for (const Version superseded : history.superseded_versions) {
+    if (const auto id = catalog.FindVersion(name, superseded)) catalog.SupersedeStep(*id);
+  }
 }
 
 }  // namespace
@@ -91,6 +152,7 @@ NameStatePage ListNameStates(const Catalog& catalog, const ClusterMap& map,
     if (row.details->is_unconfirmed) return true;
     recovery.SkipUnknownVersions(row);
     page.names.push_back(DescribeName(catalog, name, row));
+    if (request.includes_history) page.names.back().history = EncodeHistory(catalog, name, row);
     for (const VersionRange range : row.details->recovery->skipped_versions.ListRanges())
       page.last_skipped_versions[page.names.back().name].InsertRange({range.last, range.last});
     version_count += catalog.GetVersions(name).size();
@@ -104,35 +166,21 @@ NameStatePage ListNameStates(const Catalog& catalog, const ClusterMap& map,
 
 Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
                                 const RestoreNameRequest& request, ShardRules rules) {
-  if (map.MayBeDeletedAfter(request.name, request.call_epoch)) {
-    return MakeError(ErrorCode::kNotFound, "the stream of {:?} was deleted during the import",
-                     request.name);
-  }
-  const std::optional<NameId> existing = catalog.FindNameForUpdate(request.name);
-  const Version version = existing ? catalog.GetName(*existing).latest_version : 0;
-  if (version != request.expected_version && version != request.latest_version) {
-    return MakeError(ErrorCode::kAlreadyExists,
-                     "name {:?} is at version {}, but the import expected {}", request.name,
-                     version, request.expected_version);
-  }
+  ROSTRUM_RETURN_IF_ERROR(CheckNameIsRestorable(catalog, map, request));
+  const std::optional<NameId> existing = catalog.FindName(request.name);
   const Result<NameHistory> history =
       request.history.empty() ? NameHistory() : Decode<NameHistory>(request.history);
   if (!history.ok() || !history->sequences.IsValid() || !history->steps.IsValid() ||
       !history->event_sequences.IsValid() || !history->valid_steps->IsValid() ||
       !history->retained_sequences->stepless_numbers.IsValid()) {
-    return MakeError(ErrorCode::kInvalidArgument, "the history of {:?} is malformed", request.name);
+    return MakeMalformedHistoryError(request.name);
   }
 
   const NameId name = existing ? *existing : catalog.AddName(request.name);
   NameRow& row = catalog.GetMutableName(name);
+  const bool is_repeat = rules >= ShardRules::kRelease4 && HasRestoredHistory(row, request);
   row.latest_version = request.latest_version;
-  if (request.history.empty()) return name;
-  // A paused worker can repeat its request after the restore, and must not undo later changes. Only
-  // a history imports an origin for the last version.
-  if (rules >= ShardRules::kRelease4 && version == request.latest_version &&
-      row.details->imported_origins.contains(version)) {
-    return name;
-  }
+  if (request.history.empty() || is_repeat) return name;
   row.sequences = history->sequences;
   row.steps = history->steps;
   if (!history->origins.empty()) catalog.ImportOrigins(name, history->origins);
@@ -163,15 +211,60 @@ Result<NameId> RestoreNameState(Catalog& catalog, const ClusterMap& map,
     catalog.UpdateEventSequences(name,
                                  [&](EventSequenceSet& set) { set = history->event_sequences; });
   }
-  for (const auto& [number, sequence] : history->version_sequences) {
-    if (const auto id = catalog.FindVersion(name, number)) {
-      catalog.GetMutableVersion(*id).sequence.GetMutableValue() = sequence;
-    }
-  }
-  for (const Version superseded : history->superseded_versions) {
-    if (const auto id = catalog.FindVersion(name, superseded)) catalog.SupersedeStep(*id);
-  }
+  RestoreVersionDetails(catalog, name, *history);
   return name;
+}
+
+Result<std::vector<HistoryPage>> SplitNameHistory(ByteView history) {
+  Result<NameHistory> rest = Decode<NameHistory>(history);
+  ROSTRUM_RETURN_IF_ERROR(rest);
+  std::vector<HistoryPage> pages;
+  while (!rest->version_sequences.empty() || !rest->superseded_versions.empty()) {
+    NameHistory details;
+    auto& sequences = rest->version_sequences;
+    while (!sequences.empty() && details.version_sequences.size() < kMaxVersionsPerHistoryPage)
+      details.version_sequences.insert(sequences.extract(sequences.begin()));
+    // Catalog::SupersedeStep moves the later versions of the name, so the highest come first.
+    auto& superseded = rest->superseded_versions;
+    for (; !superseded.empty() && details.superseded_versions.size() < kMaxVersionsPerHistoryPage;
+         superseded.pop_back()) {
+      details.superseded_versions.push_back(superseded.back());
+    }
+    pages.push_back({.version_details = Encode(details)});
+  }
+  const Bytes encoded = Encode(*rest);
+  for (ByteView remaining_data = encoded; !remaining_data.empty();) {
+    const uint64_t offset = encoded.size() - remaining_data.size();
+    pages.push_back({.offset = offset, .fragment = ConsumeFragment(remaining_data)});
+  }
+  return pages;
+}
+
+Result<std::optional<Bytes>> RestoreHistoryPage(Catalog& catalog, const ClusterMap& map,
+                                                const RestoreNameRequest& request,
+                                                PartialHistories& partial_histories) {
+  ROSTRUM_RETURN_IF_ERROR(CheckNameIsRestorable(catalog, map, request));
+  const std::optional<NameId> name = catalog.FindName(request.name);
+  if (name && HasRestoredHistory(catalog.GetName(*name), request)) return std::optional<Bytes>();
+  const HistoryPage& page = request.history_page.value();
+  if (!page.version_details.empty()) {
+    const Result<NameHistory> details = Decode<NameHistory>(page.version_details);
+    if (!details.ok()) return MakeMalformedHistoryError(request.name);
+    if (name) RestoreVersionDetails(catalog, *name, *details);
+    return std::optional<Bytes>();
+  }
+  const auto entry = partial_histories.find(request.name);
+  const uint64_t received_bytes = entry == partial_histories.end() ? 0 : entry->second.size();
+  if (page.offset < received_bytes) return std::optional<Bytes>();
+  if (page.offset > received_bytes) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a page of the history of {:?} has offset {}; expected {}", request.name,
+                     page.offset, received_bytes);
+  }
+  Bytes& history = partial_histories[request.name];
+  history.insert(history.end(), page.fragment.data.begin(), page.fragment.data.end());
+  if (page.fragment.has_more) return std::optional<Bytes>();
+  return std::optional(std::move(partial_histories.extract(request.name).mapped()));
 }
 
 }  // namespace rostrum

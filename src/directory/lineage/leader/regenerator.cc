@@ -112,12 +112,14 @@ Task<Duration> Regenerator::AttemptRegeneration(Backlog& backlog, ObjectId objec
     if (!output.attempt_id) output.attempt_id = context_.loop().GenerateRandom();
     RegenerateRequest request{.job = MakeJob(object, is_awaited),
                               .mismatched_workers = output.mismatched_workers,
-                              .attempt_id = output.attempt_id};
+                              .attempt_id = output.attempt_id,
+                              .is_stream_failing = !backlog.worker_error.empty()};
     request.shard = state.map().GetShard(request.job.lineage.recipe);
 
     // A worker that waited for an input could be the only one able to regenerate that input.
     const Status input_status = co_await CheckInputs(request.job);
-    if (input_status.code() == ErrorCode::kLost) {
+    // An input is no longer pinned if a recovery has brought back an output that had retired.
+    if (input_status.code() == ErrorCode::kLost || input_status.code() == ErrorCode::kRetired) {
       co_await RecordFailure(object, input_status.message());
       co_return context_.GetFailureTimeout();
     }
