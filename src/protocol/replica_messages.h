@@ -129,12 +129,18 @@ struct ReplicateVersionRequest {
   bool is_conversion = false;  // Lineage still protects the version in part.
 };
 
+// The reads of each class queue separately for a holder's disk, so none waits behind another class.
+enum class ReadClass : uint8_t { kAwaited, kPrefetch, kRepair };
+
 // Returns the bytes of an inline object. Fails with kNotFound if the node has no complete copy.
 struct ReadInlineRequest {
-  static constexpr MessageType kType{Plane::kData, "ReadInline"};
+  static constexpr MessageType kType{Plane::kData, "ReadInline", Abandonment::kCancelsHandler};
   using Reply = Bytes;
 
   ObjectId object;
+  ReadClass read_class = ReadClass::kAwaited;
+  // Another holder has the same request. It fails with kBackpressure instead of joining a queue.
+  bool is_hedge = false;
 };
 
 // A shard's last attempt before it declares versions lost. The reply has the objects of which the
@@ -147,6 +153,9 @@ struct ProbeCopiesRequest {
   // The reply also has the objects whose copy is quarantined, or may be in a file that the node
   // could not scan, however long ago that began. The node denies only the others (I20).
   bool includes_unreadable_copies = false;
+  // The reply also has the objects that only a timeout of the disk keeps the node from finding or
+  // verifying, however long ago that began.
+  bool includes_stalled_copies = false;
 };
 
 // A reader's notice that bytes from this node failed their checksum. The node verifies its copy.

@@ -37,8 +37,7 @@ struct StreamRuns {
   std::set<int64_t> incomplete_steps;  // Below the newest complete step, and with live versions.
   Duration record_time{};              // The log time at which `record` took effect.
   bool is_derived = false;             // Only before kRelease5. See RunTable::IsStreamDerived.
-  // The current run's newest complete steps, in order. They judge the late put of a name beyond
-  // `name_count`.
+  // The newest complete steps, in order. They judge the late put of a name beyond `name_count`.
   std::vector<int64_t> complete_steps;
   uint64_t import_id = 0;      // Only on the home shard. See RestoreRunsRequest.
   uint64_t refusal_count = 0;  // Of BeginRunRequests. Only on the home shard.
@@ -51,6 +50,10 @@ struct StreamRuns {
   // While an import is unfinished, the log time of its last reservation. Only on the home shard.
   std::optional<Duration> import_renewal_time;
   NameStatistics name_statistics;
+  // By group, the newest steps of which it has acknowledged a version, in order. They tell a
+  // consumed step from one that retired unread. An import or an earlier release has none.
+  std::map<std::string, std::vector<int64_t>> acknowledged_steps;
+  bool records_acknowledged_steps = false;
 
   bool HasOnlyDerivedFlag() const {
     return is_derived && record.revision == 0 && decided_record.revision == 0 && runs.empty() &&
@@ -116,6 +119,8 @@ class RunTable {
   // their share of the shard's budget.
   Status CheckPendingStepLimit(const CommitRequest& request, uint64_t memory_budget_bytes) const;
   void CountCommit(const CommitRequest& request, VersionId id);
+  // Call before the acknowledged versions retire.
+  void RecordAcknowledgedSteps(NameId name, const AckRequest& request);
   // Call before a rollback retires the version.
   void CountRollback(VersionId id);
 
