@@ -11,7 +11,7 @@ five ways, from a swapped token to a command in `up-options.json`.
 | Check at each open | Chosen. `OpenTrustedFile` opens the parent, checks its owner, opens the file relative to it, and checks the descriptor before it truncates or reads. |
 
 Files of root are trusted, because root can do anything anyway. A user's own directory gets mode 0700 instead of a refusal, because
-`mkdir` under the umask 002 is ordinary. A sticky directory is refused instead, so that `--space /tmp` as root changes nothing.
+`mkdir` under the umask 002 is ordinary. A sticky directory of root is refused instead, so that `--space /tmp` as root changes nothing.
 `SpaceDirectory::Open` changes the mode only once it has found a space, so a mistyped path keeps its own.
 
 Whoever can write a parent can still rename the directory away, or exchange two directories of the same user. No check of owners detects that.

@@ -83,7 +83,8 @@ Result<FileDescriptor> OpenPrivateDirectory(const fs::path& path) {
   ROSTRUM_RETURN_IF_ERROR(attributes);
   if (attributes->st_uid != geteuid()) return MakeForeignOwnerError(*attributes, path);
   const mode_t mode = attributes->st_mode & ALLPERMS;
-  if ((mode & S_ISVTX) != 0 && (mode & kSharedWriteBits) != 0) {
+  // Root owns directories such as /tmp, whose mode must not change.
+  if (geteuid() == 0 && (mode & S_ISVTX) != 0 && (mode & kSharedWriteBits) != 0) {
     return MakeError(ErrorCode::kPermissionDenied,
                      "{:?} has mode {:04o}, so several users share it; use a subdirectory",
                      path.string(), mode);

@@ -268,7 +268,7 @@ def run_with_private_mounts(directory, script):
 
 
 def test_a_space_stops_and_resumes_without_a_free_inode_in_its_directory(disk_directory):
-    script = """mkdir space; mount -t tmpfs -o nr_inodes=100 none space
+    script = """mkdir space; mount -t tmpfs -o nr_inodes=100,mode=700 none space
         use_inodes() { while mktemp -qp space > /dev/null; do :; done; }
         rostrum up --nodes 3 --ram 16MB --disk 64MB --data-dir data; echo saved | rostrum put a -
         use_inodes; rostrum down; use_inodes; rostrum up --timeout 30; rostrum get a -o -"""

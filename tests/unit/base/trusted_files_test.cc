@@ -38,6 +38,7 @@ TEST_F(TrustedFilesTest, MakesOnlyTheDirectoryItselfPrivate) {
 }
 
 TEST_F(TrustedFilesTest, RefusesASharedDirectoryAndKeepsItsMode) {
+  if (geteuid() != 0) GTEST_SKIP() << "needs root, which owns the shared directories";
   chmod(directory_.c_str(), 01777);
   EXPECT_EQ(OpenPrivateDirectory(directory_).code(), ErrorCode::kPermissionDenied);
   EXPECT_TRUE(CheckHasTrustedOwner(directory_).ok());
