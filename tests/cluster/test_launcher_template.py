@@ -43,7 +43,8 @@ def test_arguments_pass_unchanged_and_a_resume_reuses_the_template(space, disk_d
 
 def test_errors_name_their_cause(space, disk_directory):
     for template, cause in [
-        ("", "lacks {host}"),
+        ("", "the value is empty"),
+        (" ", "lacks {host}"),
         ("env {command}", "lacks {host}"),
         ("env {host}", "must have {command} once"),
         ("env {host} --run={command}", "must have {command} once"),
