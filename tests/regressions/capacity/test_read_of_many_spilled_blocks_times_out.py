@@ -1,4 +1,4 @@
-"""`step.read` of a spilled array of many small blocks reads each chunk from disk only a few times."""
+"""`step.read` of a spilled array of many small blocks reads each chunk only a few times."""
 
 import itertools
 from pathlib import Path

@@ -77,7 +77,7 @@ TEST_F(DiskFaultTest, FullFilesystemGivesBackpressureUntilThereIsSpace) {
 
 TEST_F(DiskFaultTest, FileOfAnotherProcessIsNotRemoved) {
   const SpillFileId file{.number = 1};
-  disk_.files[file] = {.contents = Bytes(kSectorBytes), .allocated_bytes = kSectorBytes};
+  disk_.files[file] = {.contents = Bytes(4 * kKiB), .allocated_bytes = 4 * kKiB};
   const ObjectDescriptor object = *PutObject(kMiB);
   EXPECT_EQ(SyncObject(object).code(), ErrorCode::kIoError);
   loop_.RunFor(seconds(5));
