@@ -17,13 +17,13 @@ useful replies: 195 events for 18,000 disk reads, or 7.4 GB of gathered bytes. T
 
 - Sending the deadline and dropping expired reads: a FIFO then serves those that are about to expire.
 - No timeout while the failure detector trusts the holder: it does not notice a cut between only these two nodes, or a lost reply. A probe of the link alone misses the latter.
-- Cancellation without refusing hedges: the faster holder removes the head of the slower one's queue, so both end up reading the same objects.
 - Releasing the budget after the gather: the bytes then collect in the sockets' queues.
 - Holding it without a limit: a few paused clients would block a holder. So a lease expires, and memory is bounded only while readers take about 16 MB/s from a holder in all.
   Below that, replies are bounded by the readers' own budgets.
 
 **Measured,** once each on a busy machine. 150 readers of 67 MB each finish in under 4 s with the cluster's start, under an address limit of 2 GB. The repair of 20,000
 versions from two disks with 200 reads a second takes about 53 s, where the disks need 50 s. `ReadOverloadTest` offers up to 50 times what the disks read in a
-`failure_timeout`, and requires half of their rate as useful replies.
+`failure_timeout`, and requires four fifths of their rate as useful replies. Its six cases reach 90% to 97%. With cancellation alone, and no refusal of hedges,
+they reach 60% to 97%, because both holders then read some of the same objects.
 
 **Open.** The chunk reads of bulk transfers cannot be cancelled; each connection has one. The local reads of `get_many` are bounded for each client only.

@@ -9,10 +9,14 @@ had kept it from scanning or verifying, once the grace period was over.
 **Fix.** The scan reads 1 MiB in a job. After a large job that was slow, the stall timeout is three times its duration, which also lets the verification and
 the flush proceed below 0.4 MB/s. A node never denies a copy to the loss detector because of a timeout. It still does to the regenerator, which has another source.
 
+**Found on the way.** A copy whose first verification had timed out counted again after a check
+of its header alone. That retry now reads the data.
+
 **Rejected.** Counting an unverified copy as protection, as a verified one on a stalled disk is. Letting scans outlast a stall: verification needs a prompt failure
 to have the replicas replaced, so it would have needed the adaptive timeout anyway.
 
 **Cost.** A version whose only holder hangs for good is unavailable, and not lost, until that node stops. After a freeze during a large job, the next is declared
 later, for up to a minute.
 
-**Tests.** `SlowResumeTest`, `test_slow_disk_makes_flushed_versions_lost_at_a_resume.py`, `test_pause_of_the_spill_directory_after_a_resume_reports_lost.py`.
+**Tests.** `SlowResumeTest`, `DiskQueueTest.StallTimeoutFollowsASlowDiskAndReturns`, `ReplicaFixture.CopyWhoseVerificationTimedOutIsReadBeforeItCounts`,
+`test_slow_disk_makes_flushed_versions_lost_at_a_resume.py`, `test_pause_of_the_spill_directory_after_a_resume_reports_lost.py`.

@@ -55,6 +55,8 @@ Task<Status> ReplicaVerifier::AssessCopy(ObjectId object, VerificationScope scop
   const std::shared_ptr<Copy> copy = store_.FindCopy(object);
   if (!copy || !copy->GetChecksum())
     co_return Status(ErrorCode::kNotFound, "the node has no complete copy");
+  // A timeout may have interrupted the first verification after a restart.
+  scope.includes_data |= quarantine_.HasOnlyTimedOut(object);
   Status status = co_await store_.VerifyCopy(copy, scope);
   const Status& disk_failure = store_.GetDiskMonitor().failure();
   const bool has_disk_failed = !disk_failure.ok();

@@ -82,7 +82,7 @@ class ReadOverloadTest : public ReplicaFixture, public testing::WithParamInterfa
     useful_read_count_ = 0;
     loop_.RunFor(seconds(60));
     const uint64_t max_read_count = 2 * (seconds(60) / seek_time_);
-    EXPECT_GT(useful_read_count_, max_read_count / 2);
+    EXPECT_GT(useful_read_count_, max_read_count * 4 / 5);
   }
 
   void ExpectPromptSync() {

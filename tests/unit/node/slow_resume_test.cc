@@ -53,6 +53,22 @@ TEST_P(SlowResumeTest, NoCopyIsDeniedAndAllAreOffered) {
   }
 }
 
+TEST_F(ReplicaFixture, CopyWhoseVerificationTimedOutIsReadBeforeItCounts) {
+  CommitVersion(kFirst, MakeTestObject(1, 4 * kMiB), Durability::kDisk);
+  SimulatedDisk& disk = GetDisk(kFirst);
+  disk.files.begin()->second.contents.at(3 * kMiB + kMiB / 2) ^= std::byte{1};
+  disk.conditions.bytes_per_second = 500 * kKiB;
+  offers_.clear();
+  RestartAfterPowerLoss(kFirst);
+  disk.conditions.is_hung = true;
+  loop_.RunFor(seconds(20));
+  disk.conditions.is_hung = false;
+  loop_.RunFor(seconds(25));
+  ASSERT_FALSE(offers_.empty());
+  for (const ReplicaOffer& offer : offers_)
+    EXPECT_EQ(offer.claim.condition, CopyCondition::kUnreadable);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowResumeTest, testing::Range<uint64_t>(1, 21));
 
 }  // namespace

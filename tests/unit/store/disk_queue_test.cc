@@ -45,6 +45,25 @@ TEST(DiskQueueTest, ReadsAndWritesShareTwoChunksWhileTheLogIsInUse) {
   EXPECT_EQ(CountRunningJobs({.has_writes = false}), std::pair(2, 0));
 }
 
+TEST(DiskQueueTest, StallTimeoutFollowsASlowDiskAndReturns) {
+  SimulatedLoop loop;
+  SimulatedDisk disk;
+  DiskQueue queue(std::make_shared<LoopHandle>(loop), disk.Open(loop));
+  const DiskJob job{IoClass::kRead, kMiB, [](Disk& /*disk*/) { return Status(); }};
+  disk.conditions.min_delay = disk.conditions.max_delay = 4 * DiskQueue::kStallTimeout;
+  EXPECT_EQ(loop.RunTask(queue.Run(job)).code(), ErrorCode::kUnavailable);
+  loop.RunFor(4 * DiskQueue::kStallTimeout);
+  EXPECT_TRUE(loop.RunTask(queue.Run(job)).ok());
+
+  disk.conditions = {};
+  loop.RunFor(std::chrono::minutes(1));
+  EXPECT_TRUE(loop.RunTask(queue.Run(job)).ok());
+  disk.conditions.is_hung = true;
+  const TimePoint start_time = loop.GetTime();
+  EXPECT_EQ(loop.RunTask(queue.Run(job)).code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(loop.GetTime() - start_time, DiskQueue::kStallTimeout);
+}
+
 TEST(DiskQueueTest, SmallReadsKeepTheirConcurrencyBesideSpill) {
   EXPECT_EQ(CountRunningJobs({.read_size = 4 * kKiB}), std::pair(8, 2));
 }
