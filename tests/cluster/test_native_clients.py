@@ -170,6 +170,7 @@ def test_library_exports_only_its_api(prefix):
     symbols = run_program("nm", "-DCj", "--defined-only", library).stdout.splitlines()
     assert [symbol for symbol in symbols if not re.match("rostrum(_|::[A-Z])", symbol)] == []
     header = (prefix / "include/rostrum/c.h").read_text()
+    header += (prefix / "share/rostrum/adios2_engine/engine_calls.h").read_text()
     assert set(re.findall(r"(rostrum_\w+)\(", header)) == {
         symbol for symbol in symbols if "::" not in symbol
     }
