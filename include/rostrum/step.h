@@ -118,7 +118,8 @@ class ROSTRUM_EXPORT StepSubscription {
   explicit StepSubscription(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
   // Returns the next step, or none at the timeout or once HasEnded is true. Fails with
-  // kInvalidArgument as Client::GetStep does.
+  // kInvalidArgument as Client::GetStep does, and with kFenced instead of ending if a later
+  // subscription has replaced this collective reader.
   Result<std::optional<Step>> Poll(const CallOptions& call = {});
   // True after Close, and once the stream is deleted, or closed and fully delivered.
   bool HasEnded() const;

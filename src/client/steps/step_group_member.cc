@@ -1,5 +1,7 @@
 #include "client/steps/step_group_member.h"
 
+#include <limits>
+
 #include "base/checksum.h"
 #include "client/acknowledgements.h"
 #include "client/background_thread.h"
@@ -92,6 +94,14 @@ Status StepGroupMember::AckVersions(const session::StepReply& step, const LostNa
     ROSTRUM_RETURN_IF_ERROR(status);
   }
   return {};
+}
+
+Status StepGroupMember::CheckNotReplaced(CallContext& call) {
+  if (!reader_) return {};
+  // No step has this key, so the report has no effect.
+  const StepKey absent_step{kMinStep, std::numeric_limits<Revision>::max()};
+  const auto reply = ReportReader({.kind = ReaderReportKind::kConsumed, .step = absent_step}, call);
+  return reply.code() == ErrorCode::kNotFound ? Status() : reply.status();
 }
 
 void StepGroupMember::Leave() {

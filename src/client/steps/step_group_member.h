@@ -32,6 +32,8 @@ class StepGroupMember {
   std::vector<StepKey> ListHeldSteps();
   void HoldStep(StepKey step);
   Status AckStep(const session::StepReply& step, const LostNames& lost_names, CallContext& call);
+  // Fails with kFenced if this is a collective reader, and a later one has replaced it.
+  Status CheckNotReplaced(CallContext& call);
   // Releases the held steps, and waits briefly for that.
   void Leave();
 

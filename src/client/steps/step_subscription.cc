@@ -134,6 +134,9 @@ class StepSubscription::Impl : public std::enable_shared_from_this<Impl> {
     Result<session::PollStepRequest::Reply> reply = client_->Call(std::move(request), call);
     ROSTRUM_RETURN_IF_ERROR(reply);
     if (reply->step && member != nullptr) member->HoldStep(reply->step->key);
+    // The steps that a replaced reader has not received may have gone to its successor.
+    const Status end_status =
+        reply->has_ended && member != nullptr ? member->CheckNotReplaced(call) : Status();
     const std::lock_guard lock(mutex_);
     for (const auto& [step, is_incomplete] : reply->skipped_steps) {
       ++(is_incomplete ? incomplete_count_ : retired_count_);
@@ -141,6 +144,7 @@ class StepSubscription::Impl : public std::enable_shared_from_this<Impl> {
       skipped_steps_.push_back({step, is_incomplete});
     }
     cursor_ = std::move(reply->cursor);
+    ROSTRUM_RETURN_IF_ERROR(end_status);
     if (reply->has_ended) has_ended_ = true;
     return std::move(reply->step);
   }
