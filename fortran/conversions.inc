@@ -134,15 +134,18 @@
     allocate (entry%strides, source=transfer(addresses(1:), lengths) - transfer(addresses(0), 0_int64))
     entry%item_size = item_size
     entry%data = addresses(0)
-    if (.not. allocated(arrays%entries)) allocate (arrays%entries(0))
-    allocate (entries(size(arrays%entries) + 1))
-    do i = 1, size(arrays%entries)
-      call move_alloc(arrays%entries(i)%copy, copy)
-      entries(i) = arrays%entries(i)
-      call move_alloc(copy, entries(i)%copy)
-    end do
-    entries(size(entries)) = entry
-    call move_alloc(entries, arrays%entries)
+    if (.not. allocated(arrays%entries)) allocate (arrays%entries(1))
+    if (arrays%entry_count == size(arrays%entries)) then
+      allocate (entries(2 * arrays%entry_count))
+      do i = 1, arrays%entry_count
+        call move_alloc(arrays%entries(i)%copy, copy)
+        entries(i) = arrays%entries(i)
+        call move_alloc(copy, entries(i)%copy)
+      end do
+      call move_alloc(entries, arrays%entries)
+    end if
+    arrays%entry_count = arrays%entry_count + 1
+    arrays%entries(arrays%entry_count) = entry
   end subroutine
 
   ! Appends an entry that owns its elements, which the caller stores at `address`.
@@ -155,7 +158,7 @@
     type(array_entry), pointer :: entry
 
     call append_entry(arrays, name, dtype, item_size, lengths, [c_null_ptr])
-    entry => arrays%entries(size(arrays%entries))
+    entry => arrays%entries(arrays%entry_count)
     allocate (entry%copy(max(item_size * product(lengths), 1_int64)))
     address = c_loc(entry%copy)
   end subroutine
@@ -193,8 +196,7 @@
     integer :: i
 
     status = rostrum_ok
-    if (.not. allocated(arrays%entries)) return
-    do i = 1, size(arrays%entries)
+    do i = 1, arrays%entry_count
       if (.not. arrays%entries(i)%has_valid_address) then
         status = make_argument_error(describe_entry(arrays%entries(i))//' is a component of an array, ' &
           //"such as particles%y, whose address gfortran does not pass to add; use add_copy for a " &
@@ -216,7 +218,7 @@
 
     payload = c_payload(arrays%payload_kind, c_null_ptr, 0, c_null_ptr, 0)
     if (.not. allocated(arrays%entries)) return
-    allocate (descriptors(size(arrays%entries)))
+    allocate (descriptors(arrays%entry_count))
     do i = 1, size(descriptors)
       entry => arrays%entries(i)
       descriptors(i) = c_array(c_loc(entry%name), c_loc(entry%dtype), entry%item_size, &
@@ -265,6 +267,26 @@
       //"or has received another version")
   end subroutine
 
+  ! `array` is one of the arrays of the object `handle`.
+  integer(c_int) function count_blocks(handle, array)
+    type(c_ptr), intent(in) :: handle, array
+    type(c_object), pointer :: object
+    type(c_array), pointer :: fields, all_fields(:)
+    character(kind=c_char), pointer :: name(:), other_name(:)
+    integer :: i
+
+    call c_f_pointer(handle, object)
+    call c_f_pointer(object%payload%arrays, all_fields, [object%payload%array_count])
+    call c_f_pointer(array, fields)
+    call c_f_pointer(fields%name, name, [strlen(fields%name)])
+    count_blocks = 0
+    do i = 1, size(all_fields)
+      if (strlen(all_fields(i)%name) /= size(name)) cycle
+      call c_f_pointer(all_fields(i)%name, other_name, shape(name))
+      if (all(other_name == name)) count_blocks = count_blocks + 1
+    end do
+  end function
+
   ! If the array has another rank, `lengths` is zero, and copy_array reports the two shapes.
   subroutine find_array(object, name, array, lengths, status)
     type(rostrum_object), intent(in) :: object
@@ -281,6 +303,11 @@
     call get_object_handle(object, handle, status)
     if (status == rostrum_ok) status = rostrum_find_array(handle, to_c_text(name), array)
     if (status /= rostrum_ok) return
+    if (count_blocks(handle, array) > 1) then
+      status = make_argument_error('the array has several blocks in "'//object%name &
+        //'"; read the global array from its step')
+      return
+    end if
     call c_f_pointer(array, fields)
     if (fields%dimension_count == 0) lengths = 1
     if (fields%dimension_count /= size(lengths)) return

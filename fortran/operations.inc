@@ -75,7 +75,8 @@
 
   ! With `future`, returns once the arrays are reusable. If `future` is still pending, waits for it
   ! first, and returns its error. This put then starts only if that error reports a repeated
-  ! sequence: a caller continues after those, and may repeat the call after any other.
+  ! sequence: a caller continues after those. A caller would take a transient error for this put's
+  ! own, and repeat the wrong put, so that is rostrum_cancelled until the future's wait returns it.
   subroutine put_arrays(self, name, values, status, step, attrs, sequence, version, future, &
       timeout, run)
     class(rostrum_client), intent(in) :: self
@@ -111,6 +112,12 @@
       previous_status = rostrum_ok
       if (c_associated(future%handle)) then
         previous_status = rostrum_wait_for_future(future%handle, -1.0_c_double, previous_version)
+      end if
+      if (any(previous_status == [rostrum_backpressure, rostrum_unavailable])) then
+        status = rostrum_cancelled
+        call rostrum_set_error_message(to_c_text("this put has not started, because the previous " &
+          //"put of its future failed; call future%wait, and repeat both: "//rostrum_get_error_message()))
+        return
       end if
       if (all(previous_status /= [rostrum_ok, rostrum_already_exists, rostrum_stale_sequence])) then
         call wait_for_future(future, status)

@@ -30,7 +30,7 @@
     type(rostrum_arrays), intent(inout) :: arrays
     type(rostrum_block), intent(in), optional :: block
 
-    if (present(block)) arrays%entries(size(arrays%entries))%block = block
+    if (present(block)) arrays%entries(arrays%entry_count)%block = block
   end subroutine
 
   ! `blocks` points into `arrays`.
@@ -45,7 +45,7 @@
     address = c_null_ptr
     status = rostrum_ok
     if (.not. allocated(arrays%entries)) return
-    allocate (blocks(size(arrays%entries)))
+    allocate (blocks(arrays%entry_count))
     do i = 1, size(blocks)
       entry => arrays%entries(i)
       if (.not. allocated(entry%block%values)) cycle

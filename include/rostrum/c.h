@@ -391,7 +391,8 @@ rostrum_status rostrum_wait_for_ack(rostrum_ack_future* future, double timeout);
 /* Does not cancel the acknowledgement. */
 void rostrum_free_ack_future(rostrum_ack_future* future);
 /* Client::AckMany: acknowledges events of any of the client's subscriptions, with one request to
- * each shard. One that fails does not affect the others, and the call returns the first failure. */
+ * each shard. One that fails does not affect the others, and the call returns the first failure.
+ * Returns ROSTRUM_INVALID_ARGUMENT, without effect, for an object that no subscription returned. */
 rostrum_status rostrum_ack_many(rostrum_client* client, const rostrum_object* const* events,
                                 uint64_t event_count, double timeout);
 /* Subscription::Close, which also frees the handle. The group's other members receive the

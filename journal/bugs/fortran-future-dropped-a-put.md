@@ -12,6 +12,6 @@ ignores. After any other error it does not, and the message says so. Always star
 independent tester (a model) showed that a loop that repeats the call on `backpressure` committed a
 step twice.
 
-**Cost:** One status still covers two puts, so such a loop does not repeat the previous one.
+**Cost:** One status covered two puts; see [the later fix](fortran-future-hid-which-put-failed.md).
 
 **Test:** `tests/regressions/clients/test_native_call_errors.py`.

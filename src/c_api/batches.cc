@@ -71,7 +71,15 @@ rostrum_status rostrum_ack_many(rostrum_client* client, const rostrum_object* co
   return RunCall([&] {
     std::vector<Event> owned_events;
     for (const rostrum_object* event : ToSpan("events", events, event_count)) {
-      owned_events.push_back(static_cast<const OwnedObject*>(REQUIRE(event))->event());
+      const auto* owned = static_cast<const OwnedObject*>(REQUIRE(event));
+      if (!owned->is_from_subscription()) {
+        throw CallError(
+            MakeError(ErrorCode::kInvalidArgument,
+                      "events has version {} of {:?}, which is no subscription's event; "
+                      "acknowledge it with ack and a group",
+                      owned->version, owned->event().name));
+      }
+      owned_events.push_back(owned->event());
     }
     Unwrap(REQUIRE(client)->AckMany(owned_events, ToCallOptions(timeout)));
   });

@@ -189,7 +189,8 @@ void rostrum_free_object(rostrum_object* object) {
 rostrum_status rostrum_share_object(const rostrum_object* object, rostrum_object** copy) {
   return RunCall([&] {
     REQUIRE(copy);
-    *copy = CreateObject(static_cast<const OwnedObject*>(REQUIRE(object))->event());
+    const auto* owned = static_cast<const OwnedObject*>(REQUIRE(object));
+    *copy = CreateObject(owned->event(), owned->is_from_subscription());
   });
 }
 

@@ -43,9 +43,9 @@ auto RequireArgument(const char* parameter, T* pointer) {
   }
 }
 
-template <typename Source>
-rostrum_object* CreateObject(Source source) {
-  const auto object = std::make_shared<OwnedObject>(std::move(source));
+template <typename... Arguments>
+rostrum_object* CreateObject(Arguments... arguments) {
+  const auto object = std::make_shared<OwnedObject>(std::move(arguments)...);
   object->set_id(HandleTable<OwnedObject>::GetInstance().Insert(object));
   return object.get();
 }

@@ -165,9 +165,13 @@ OwnedObject::OwnedObject(const Object& object)
     : OwnedObject(Event{.name = object.info.name,
                         .version = object.info.version,
                         .last_version = object.info.version,
-                        .object = object}) {}
+                        .object = object},
+                  /*is_from_subscription=*/false) {}
 
-OwnedObject::OwnedObject(Event event) : rostrum_object{.attributes = ""}, event_(std::move(event)) {
+OwnedObject::OwnedObject(Event event, bool is_from_subscription)
+    : rostrum_object{.attributes = ""},
+      event_(std::move(event)),
+      is_from_subscription_(is_from_subscription) {
   event_kind = static_cast<int64_t>(event_.kind);
   name = event_.name.c_str();
   pattern = event_.pattern.c_str();

@@ -87,18 +87,20 @@ SubscribeOptions ToSubscribeOptions(const rostrum_subscribe_options* given);
 // A rostrum_object with the memory that it points to.
 class OwnedObject : public rostrum_object {
  public:
-  explicit OwnedObject(Event event);
+  explicit OwnedObject(Event event, bool is_from_subscription = true);
   explicit OwnedObject(const Object& object);
   OwnedObject(const OwnedObject&) = delete;
   OwnedObject& operator=(const OwnedObject&) = delete;
 
   const Event& event() const { return event_; }
+  bool is_from_subscription() const { return is_from_subscription_; }
   int64_t id() const { return id_; }
   void set_id(int64_t id) { id_ = id; }
 
  private:
   int64_t id_ = 0;
   Event event_;
+  bool is_from_subscription_ = false;
   std::vector<rostrum_array> arrays_;
 };
 

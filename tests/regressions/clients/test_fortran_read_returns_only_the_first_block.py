@@ -1,20 +1,10 @@
-"""Fortran's `object%read` returns only the first of an array's blocks, with `rostrum_ok`.
-
-Trigger: a rank puts several blocks under one name, as a refined mesh or any ADIOS2 rank with two
-`Put` calls does. A Fortran subscriber reads that array from its event, or from `get` or `get_many`.
-It has no call that tells the number of blocks.
-
-Cause: `find_array` (fortran/conversions.inc) uses `rostrum_find_array`, which returns the first
-array of that name. Names were unique before release 0.4.
-"""
-
-import shutil
+"""Fortran's `object%read` refuses an array of several blocks, instead of returning the first."""
 
 import numpy as np
-import pytest
 
 import rostrum
-from harness import BUILD_DIRECTORY, make_environment, run_program
+from client_programs import compile_native_program
+from harness import make_environment, run_program
 
 PROGRAM = """
 program print_sum
@@ -33,32 +23,17 @@ program print_sum
   if (status /= rostrum_ok) error stop 1
   call object%read(mass, status, array="mass")
   if (status == rostrum_ok) print "(i0)", nint(sum(mass))
-  if (status /= rostrum_ok) print "(a)", "refused"
+  if (status /= rostrum_ok) print "(a)", rostrum_get_error_message()
 end program
 """
 
 
-@pytest.fixture(scope="module")
-def program(tmp_path_factory):
-    if not shutil.which("gfortran"):
-        pytest.skip("needs gfortran")
-    directory = tmp_path_factory.mktemp("program")
-    (directory / "main.f90").write_text(PROGRAM)
-    module = next(BUILD_DIRECTORY.rglob("rostrum.f90"))
-    library = next(BUILD_DIRECTORY.rglob("librostrum.so"))
-    options = [f"-Wl,-rpath,{library.parent}", "-o", "main"]
-    run_program("gfortran", module, "main.f90", library, *options, cwd=directory)
-    return directory / "main"
-
-
-def check_read_is_whole(cluster, program, stream, block_count):
-    size = 12 // block_count
-    blocks = [rostrum.Block(np.ones(size), start, 12) for start in range(0, 12, size)]
-    cluster.connect().put(f"{stream}/0", {"mass": blocks}, step=1)
-    result = run_program(program, f"{stream}/0", env=make_environment(cluster.space))
-    assert result.stdout.strip() in ("12", "refused")
-
-
-@pytest.mark.xfail(strict=False)
-def test_read_of_three_blocks_is_whole_or_refused(shared_cluster, program, stream):
-    check_read_is_whole(shared_cluster, program, stream, block_count=3)
+def test_read_is_whole_or_refused(shared_cluster, stream, tmp_path):
+    program = compile_native_program(tmp_path, "main.f90", PROGRAM)
+    for block_count, expected in [(1, "12"), (3, "the array has several blocks")]:
+        size = 12 // block_count
+        blocks = [rostrum.Block(np.ones(size), start, 12) for start in range(0, 12, size)]
+        arrays = {"mass": blocks, "mast": np.ones(1), "m": np.ones(1)}
+        shared_cluster.connect().put(f"{stream}/0", arrays)
+        result = run_program(program, f"{stream}/0", env=make_environment(shared_cluster.space))
+        assert result.stdout.startswith(expected)

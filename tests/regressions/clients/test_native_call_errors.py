@@ -107,7 +107,9 @@ end program
     assert [client.stat(stream, version).step for version in (1, 2, 3)] == [1, 2, 3]
 
 
-def test_fortran_put_that_returns_backpressure_has_not_started(shared_cluster, stream, tmp_path):
+def test_fortran_put_does_not_report_earlier_backpressure_as_its_own(
+    shared_cluster, stream, tmp_path
+):
     source = """
 program producer
   use, intrinsic :: iso_fortran_env
@@ -117,14 +119,18 @@ program producer
   type(rostrum_future) :: future
   character(200) :: name
   integer(int64) :: values(1000) = 0
-  integer :: status
+  integer :: status, attempt
 
   call get_command_argument(1, name)
   call client%connect(status)
   call client%put(name, values, status, step=1_int64, timeout=3.0_real64, future=future)
   if (status /= rostrum_ok) error stop 1
-  call client%put(name, values(:1), status, step=2_int64, future=future)
-  if (status /= rostrum_backpressure) error stop 2
+  do attempt = 1, 2
+    call client%put(name, values(:1), status, step=2_int64, future=future)
+    if (status /= rostrum_cancelled) error stop 2
+  end do
+  call future%wait(status)
+  if (status /= rostrum_backpressure) error stop 5
   call client%put(name, values(:1), status, step=2_int64, future=future)
   if (status /= rostrum_ok) error stop 3
   call client%close(status)
