@@ -63,7 +63,7 @@ cost polling MPI ranks more than it costs the nodes.
 | 111 kB to slabs | 14, 13, 14 | 2, 3, 3 | 35, 33, 32 | 49, 51, 49 |
 
 A small step blocks the writer longer than with SST, because `EndStep` waits for the replica and the directory's commit. `AsyncWrite` removes that wait. It is off by default, because a program that
-writes a checkpoint after `EndStep` takes the step for saved. The engine copies a deferred block of 4 MiB or more only once, into the node's memory, also if it has ghost cells.
+writes a checkpoint after `EndStep` takes the step for saved. The engine copies a deferred block of 4 MiB or more only once, into the node's memory, unless it has a memory selection or the engine replaces another.
 
 ## Runs beside SST on a busy machine
 

@@ -63,10 +63,12 @@ VirtualTable::VirtualTable() {
                                     {slot::kGet, "DoGetSync"},
                                     {slot::kClose + 1, "DestructorClose"},
                                     {slot::kCountSteps, "DoSteps"}}) {
-    RequireMatch(HasSymbolName(GetSlots()[index], "Engine", name), std::string("the index of ") + name);
+    RequireMatch(HasSymbolName(GetSlots()[index], "Engine", name),
+                 std::string("the index of ") + name);
   }
-  RequireMatch(HasSymbolName(kCommunicatorTable[kHeaderSize + slot::kAllGather], "Dummy", "Allgather"),
-               "the index of Allgather");
+  RequireMatch(
+      HasSymbolName(kCommunicatorTable[kHeaderSize + slot::kAllGather], "Dummy", "Allgather"),
+      "the index of Allgather");
 }
 
 void VerifyAbi(adios2::core::Engine& engine, adios2::core::IO& io) {
@@ -79,9 +81,9 @@ void VerifyAbi(adios2::core::Engine& engine, adios2::core::IO& io) {
 
 // Comm's own collectives are templates, whose instances only some builds of the library export.
 std::string AllGatherBytes(const adios2::helper::Comm& communicator, char value) {
-  using AllGather = void (*)(const void* self, const void* input, size_t input_count,
-                             int input_type, void* output, size_t output_count, int output_type,
-                             const std::string& hint);
+  using AllGather =
+      void (*)(const void* self, const void* input, size_t input_count, int input_type,
+               void* output, size_t output_count, int output_type, const std::string& hint);
   constexpr int kCharType = 1;
   std::string values(communicator.Size(), '\0');
   reinterpret_cast<AllGather>((*communicator.implementation)[slot::kAllGather])(

@@ -71,7 +71,6 @@ class Comm {
 
   int Rank() const;
   int Size() const;
-  void Barrier(const std::string& hint) const;
   template <typename T>
   T BroadcastValue(const T& value, int root_rank) const;
 

@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "adios2_engine/abi.h"
+#include "adios2_engine/engine_type.h"
 #include "adios2_engine/step_reader.h"
 #include "adios2_engine/step_writer.h"
 
@@ -21,10 +22,10 @@ using adios2::core::VariableBase;
 template <typename Handler>
 struct HandlerEngine : Engine {
   HandlerEngine(IO& owner, const std::string& name, adios2::Mode mode,
-                adios2::helper::Comm communicator, const VirtualTable& table)
+                adios2::helper::Comm communicator, const VirtualTable& table, EngineType type)
       : Engine("Rostrum", owner, name, mode, std::move(communicator)) {
     VerifyAbi(*this, owner);
-    handler.emplace(*this, name, mode);
+    handler.emplace(*this, name, mode, type);
     virtual_table = table.GetSlots();
     is_open = true;
   }
@@ -154,27 +155,31 @@ VirtualTable CreateReaderTable() {
 }
 
 template <typename Self, VirtualTable (*CreateTable)()>
-std::shared_ptr<Engine> OpenEngine(IO& io, const std::string& name, adios2::Mode mode,
-                                   adios2::helper::Comm communicator) {
-  static const VirtualTable table = CreateTable();
-  return std::make_shared<Self>(io, name, mode, std::move(communicator), table);
+IO::EngineFactory CreateFactory(EngineType type) {
+  return [type](IO& io, const std::string& name, adios2::Mode mode,
+                adios2::helper::Comm communicator) -> std::shared_ptr<Engine> {
+    static const VirtualTable table = CreateTable();
+    return std::make_shared<Self>(io, name, mode, std::move(communicator), table, type);
+  };
 }
 
-void RegisterEngineType(const std::string& type) {
+void RegisterEngineType(const std::string& name, EngineType type) {
   const auto refuse_metadata = [](auto&&...) -> std::shared_ptr<Engine> {
     throw std::invalid_argument("rostrum: the engine cannot open a stream from saved metadata");
   };
-  IO::RegisterEngine(type, {OpenEngine<ReaderEngine, CreateReaderTable>,
-                            OpenEngine<WriterEngine, CreateWriterTable>, refuse_metadata});
+  IO::RegisterEngine(name, {CreateFactory<ReaderEngine, CreateReaderTable>(type),
+                            CreateFactory<WriterEngine, CreateWriterTable>(type), refuse_metadata});
 }
 
 }  // namespace
 
 // `replaced_types` is a comma-separated list.
 extern "C" void rostrum_register_adios2_engine(const char* replaced_types) {
-  RegisterEngineType("rostrum");
+  RegisterEngineType("rostrum", EngineType::kRostrum);
   std::istringstream types(replaced_types);
-  for (std::string type; std::getline(types, type, ',');) RegisterEngineType(type);
+  for (std::string name; std::getline(types, name, ',');) {
+    RegisterEngineType(name, name == "sst" ? EngineType::kSst : EngineType::kSscOrDataMan);
+  }
 }
 
 }  // namespace rostrum::adios2_engine

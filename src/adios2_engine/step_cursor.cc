@@ -1,72 +1,66 @@
 #include "adios2_engine/step_cursor.h"
 
 #include <algorithm>
-#include <chrono>
-#include <thread>
+#include <utility>
 
+#include "adios2_engine/deadline.h"
 #include "adios2_engine/element_types.h"
+#include "adios2_engine/step_metadata.h"
 
 namespace rostrum::adios2_engine {
-namespace {
 
-constexpr std::chrono::milliseconds kWriterPollInterval{20};
-
-// Otherwise, the listed groups would retire steps that this one has not read.
-void RequireListedGroup(const StreamConnection& connection, const std::string& group) {
-  const UniqueHandle<rostrum_stream_info> info = connection.FindStream();
-  if (!info || info->options->group_count == 0) return;
-  const char* const* groups = info->options->until_consumed;
-  if (std::count(groups, groups + info->options->group_count, group) > 0) return;
-  connection.ThrowError("ReaderGroup is \"" + group +
-                        "\", which the writer's ReaderGroups does not list");
-}
-
-}  // namespace
-
-StepCursor::StepCursor(const StreamConnection& connection) : connection_(connection) {
+StepCursor::StepCursor(const StreamConnection& connection)
+    : connection_(connection),
+      group_(connection.parameters().GetText("ReaderGroup").value_or(kDefaultReaderGroup)) {
   connection_.RunOnRoot([&] {
-    Subscribe();
+    WaitForWriterOrSteps();
+    // Otherwise, the listed groups would retire steps that this one has not read.
+    if (has_group() && !IsGroupListed()) {
+      connection_.ThrowError("ReaderGroup is \"" + group_ +
+                             "\", which the writer's ReaderGroups does not list");
+    }
+    Subscribe(has_group());
     return std::string();
   });
 }
 
-// A closed stream whose steps are consumed is left over from an earlier job.
-bool StepCursor::HasWriterOrSteps() const {
-  const char* stream = connection_.stream().c_str();
-  int64_t run = 0;
-  rostrum_get_step_options options = ROSTRUM_GET_STEP_OPTIONS_INIT;
-  connection_.CheckStatus(
-      rostrum_get_run(connection_.client(), stream, connection_.timeout(), &run, &options.step));
-  if (run == 0) return false;
+bool StepCursor::IsGroupListed() const {
   const UniqueHandle<rostrum_stream_info> info = connection_.FindStream();
-  if (options.step == ROSTRUM_NONE || !info || info->is_closed == 0) return true;
-  rostrum_step* step = nullptr;
-  const rostrum_status status =
-      rostrum_get_step(connection_.client(), stream, &options, connection_.timeout(), &step);
-  rostrum_free_step(step);
-  if (status == ROSTRUM_RETIRED || status == ROSTRUM_NOT_FOUND) return false;
-  connection_.CheckStatus(status);
-  return true;
+  if (!info || info->options->group_count == 0) return true;
+  const char* const* groups = info->options->until_consumed;
+  return std::count(groups, groups + info->options->group_count, group_) > 0;
 }
 
-void StepCursor::Subscribe() {
-  const auto start_time = std::chrono::steady_clock::now();
-  const std::chrono::duration<double> open_timeout(connection_.open_timeout());
-  while (!HasWriterOrSteps()) {
-    if (open_timeout.count() >= 0 && std::chrono::steady_clock::now() - start_time > open_timeout) {
-      connection_.ThrowError("stream \"" + connection_.stream() +
-                             "\" has no unread step, and no writer has opened it within "
-                             "OpenTimeoutSecs");
-    }
-    std::this_thread::sleep_for(kWriterPollInterval);
-  }
-  const std::string group =
-      connection_.parameters().GetText("ReaderGroup").value_or(kDefaultReaderGroup);
+// A closed stream whose steps this group has consumed is left over from an earlier job.
+void StepCursor::WaitForWriterOrSteps() {
+  constexpr double kProbeTimeoutSeconds = 1;  // The next writer may reopen the stream meanwhile.
+  std::pair<int64_t, int64_t> consumed_run_and_step;
+  const bool is_ready = Deadline(connection_.open_timeout()).WaitUntil([&] {
+    int64_t run = 0;
+    int64_t newest_step = 0;
+    connection_.CheckStatus(rostrum_get_run(connection_.client(), connection_.stream().c_str(),
+                                            connection_.timeout(), &run, &newest_step));
+    if (run == 0) return false;
+    const UniqueHandle<rostrum_stream_info> info = connection_.FindStream();
+    if (newest_step == ROSTRUM_NONE || !info || info->is_closed == 0) return true;
+    if (consumed_run_and_step == std::pair(run, newest_step)) return false;
+    Subscribe(has_group() && IsGroupListed());
+    const adios2::StepStatus status = PollStep(kProbeTimeoutSeconds).status;
+    if (status == adios2::StepStatus::EndOfStream) consumed_run_and_step = {run, newest_step};
+    return status == adios2::StepStatus::OK;
+  });
+  step_.reset();
+  if (is_ready) return;
+  connection_.ThrowError("stream \"" + connection_.stream() +
+                         "\" has no unread step, and no writer has opened it within "
+                         "OpenTimeoutSecs");
+}
+
+void StepCursor::Subscribe(bool joins_group) {
   rostrum_subscribe_steps_options options = ROSTRUM_SUBSCRIBE_STEPS_OPTIONS_INIT;
-  options.group = group.c_str();
   // Unlike a member of a shared group, a collective reader replaces its predecessor at once.
-  if (!group.empty()) {
-    RequireListedGroup(connection_, group);
+  if (joins_group) {
+    options.group = group_.c_str();
     options.reader_rank = 0;
     options.reader_size = 1;
   }
@@ -77,10 +71,18 @@ void StepCursor::Subscribe() {
   subscription_.reset(subscription);
 }
 
+void StepCursor::CheckSubscriptionStatus(rostrum_status status) const {
+  if (status == ROSTRUM_FENCED) {
+    connection_.ThrowError(
+        "another reader has opened the stream with the same ReaderGroup; give each its own, and "
+        "list them in the writer's ReaderGroups");
+  }
+  connection_.CheckStatus(status);
+}
+
 StepCursor::Delivery StepCursor::PollStep(double timeout) {
   rostrum_step* step = nullptr;
-  connection_.CheckStatus(
-      rostrum_poll_step(subscription_.get(), timeout < 0 ? ROSTRUM_NO_TIMEOUT : timeout, &step));
+  CheckSubscriptionStatus(rostrum_poll_step(subscription_.get(), timeout, &step));
   if (step == nullptr) {
     if (rostrum_has_step_subscription_ended(subscription_.get()) == 0) {
       return {adios2::StepStatus::NotReady};
@@ -94,42 +96,54 @@ StepCursor::Delivery StepCursor::PollStep(double timeout) {
   return delivery;
 }
 
+UniqueHandle<rostrum_step> StepCursor::FindDeliveredStep(const Delivery& delivery) const {
+  UniqueHandle<rostrum_step> step = connection_.FindStep(delivery.step);
+  int64_t run = 0;
+  if (step) connection_.CheckStatus(rostrum_describe_step(step.get(), nullptr, &run, nullptr));
+  if (run != delivery.run) step.reset();
+  return step;
+}
+
+bool StepCursor::LoadDeliveredStep(const Delivery& delivery) {
+  const auto load_step = [&] {
+    if (connection_.communicator().Rank() != 0) step_ = FindDeliveredStep(delivery);
+    if (!step_) return false;
+    const rostrum_status status = ReadMetadata(step(), connection_.timeout(), metadata_);
+    if (status == ROSTRUM_RETIRED) return false;
+    if (status == ROSTRUM_INVALID_ARGUMENT) {
+      connection_.ThrowError(std::string("the step was not written through ADIOS2: ") +
+                             rostrum_get_error_message());
+    }
+    connection_.CheckStatus(status);
+    return true;
+  };
+  // The subscription has passed the step, so it is given up only if rank 0 finds that it is gone.
+  while (!connection_.IsTrueOnAllRanks(load_step)) {
+    const std::string is_gone = connection_.RunOnRoot(
+        [&] { return EncodeElement(FindDeliveredStep(delivery) == nullptr); });
+    if (DecodeElement<bool>(is_gone)) return false;
+  }
+  return true;
+}
+
 adios2::StepStatus StepCursor::Advance(double timeout) {
   AcknowledgeStep();
-  const auto delivery = DecodeElement<Delivery>(
-      connection_.RunOnRoot([&] { return EncodeElement(PollStep(timeout)); }));
-  if (delivery.status != adios2::StepStatus::OK) return delivery.status;
-  if (connection_.communicator().Rank() != 0) {
-    rostrum_get_step_options options = ROSTRUM_GET_STEP_OPTIONS_INIT;
-    options.step = delivery.step;
-    options.wait = 1;
-    rostrum_step* step = nullptr;
-    connection_.CheckStatus(rostrum_get_step(connection_.client(), connection_.stream().c_str(),
-                                             &options, connection_.timeout(), &step));
-    step_.reset(step);
-    int64_t run = 0;
-    connection_.CheckStatus(rostrum_describe_step(step, nullptr, &run, nullptr));
-    if (run != delivery.run) {
-      connection_.ThrowError("a new writer has replaced step " + std::to_string(delivery.step));
-    }
-  }
+  const Deadline deadline(timeout);
+  Delivery delivery;
+  do {
+    delivery = DecodeElement<Delivery>(connection_.RunOnRoot(
+        [&] { return EncodeElement(PollStep(deadline.GetRemainingSeconds())); }));
+    if (delivery.status != adios2::StepStatus::OK) return delivery.status;
+  } while (!LoadDeliveredStep(delivery));
   step_number_ = delivery.step;
   needs_acknowledgement_ = true;
   return adios2::StepStatus::OK;
 }
 
 void StepCursor::AcknowledgeStep() {
-  if (!needs_acknowledgement_) return;
-  needs_acknowledgement_ = false;
-  connection_.communicator().Barrier("before a step is acknowledged");
+  if (!std::exchange(needs_acknowledgement_, false)) return;
   connection_.RunOnRoot([&] {
-    const rostrum_status status = rostrum_ack_step(step(), connection_.timeout());
-    if (status == ROSTRUM_FENCED) {
-      connection_.ThrowError(
-          "another reader has opened the stream with the same ReaderGroup; give each its own, and "
-          "list them in the writer's ReaderGroups");
-    }
-    connection_.CheckStatus(status);
+    CheckSubscriptionStatus(rostrum_ack_step(step(), connection_.timeout()));
     return std::string();
   });
 }

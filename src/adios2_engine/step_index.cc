@@ -91,10 +91,20 @@ adios2::MinMaxStruct IndexedVariable::ComputeMinMax() const {
                      blocks.data() + (kind == ShapeID::GlobalValue ? 1 : blocks.size()));
 }
 
+std::map<std::string, AttributeRecord> MergeAttributes(const std::vector<RankMetadata>& ranks) {
+  std::map<std::string, AttributeRecord> attributes;
+  for (const RankMetadata& rank : ranks) {
+    for (const auto& [name, record] : rank.attributes) {
+      AttributeRecord& merged = attributes[name];
+      if (record.change_step >= merged.change_step) merged = record;
+    }
+  }
+  return attributes;
+}
+
 StepIndex BuildStepIndex(std::vector<RankMetadata> ranks, bool is_reader_column_major) {
-  StepIndex index;
+  StepIndex index{{}, MergeAttributes(ranks)};
   for (size_t rank = 0; rank < ranks.size(); ++rank) {
-    for (auto& [name, record] : ranks[rank].attributes) index.attributes[name] = std::move(record);
     for (auto& [name, record] : ranks[rank].variables) {
       IndexedVariable& variable = index.variables[name];
       if (variable.blocks.empty()) {

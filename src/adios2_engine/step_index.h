@@ -40,6 +40,8 @@ struct StepIndex {
   std::map<std::string, AttributeRecord> attributes;
 };
 
+// The latest change of an attribute counts, and within one step, that of the highest rank.
+std::map<std::string, AttributeRecord> MergeAttributes(const std::vector<RankMetadata>& ranks);
 // Throws std::runtime_error if two ranks have defined a variable differently.
 StepIndex BuildStepIndex(std::vector<RankMetadata> ranks, bool is_reader_column_major);
 

@@ -1,6 +1,7 @@
 #include "adios2_engine/step_metadata.h"
 
 #include <cstdint>
+#include <memory>
 #include <stdexcept>
 #include <type_traits>
 
@@ -9,7 +10,7 @@ namespace {
 
 // Spaces store the encoding, so a change needs another number. Enumerators have the values of
 // ADIOS2 2.11 and 2.12.
-constexpr uint64_t kFormatVersion = 1;
+constexpr uint64_t kFormatVersion = 2;
 
 template <typename Record, typename Visitor>
 void VisitFields(Record& record, Visitor& visitor) {
@@ -20,6 +21,7 @@ void VisitFields(Record& record, Visitor& visitor) {
     visitor(record.type, record.kind, record.shape, record.blocks);
   } else if constexpr (std::is_same_v<Type, AttributeRecord>) {
     visitor(record.type, record.is_single_value, record.elements);
+    if (visitor.format_version >= 2) visitor(record.change_step);
   } else {
     visitor(record.is_column_major, record.variables, record.attributes);
   }
@@ -34,6 +36,7 @@ class Encoder {
   }
 
   std::string bytes;
+  uint64_t format_version = kFormatVersion;
 
  private:
   template <typename T>
@@ -70,6 +73,7 @@ class Decoder {
   }
 
   std::string_view bytes;
+  uint64_t format_version = 0;
 
  private:
   std::string_view TakeBytes(size_t byte_count) {
@@ -120,16 +124,28 @@ std::string EncodeMetadata(const RankMetadata& metadata) {
 std::vector<RankMetadata> DecodeMetadata(std::string_view bytes) {
   std::vector<RankMetadata> ranks;
   for (Decoder decoder{bytes}; !decoder.bytes.empty();) {
-    uint64_t format_version = 0;
-    decoder(format_version);
-    if (format_version != kFormatVersion) {
+    decoder(decoder.format_version);
+    if (decoder.format_version == 0 || decoder.format_version > kFormatVersion) {
       throw std::runtime_error("rostrum: the step's ADIOS2 metadata has format " +
-                               std::to_string(format_version) + "; this engine reads format " +
+                               std::to_string(decoder.format_version) +
+                               "; this engine reads formats 1 to " +
                                std::to_string(kFormatVersion));
     }
     decoder(ranks.emplace_back());
   }
   return ranks;
+}
+
+rostrum_status ReadMetadata(rostrum_step* step, double timeout, std::string& bytes) {
+  const rostrum_array_read read{kMetadataArray};
+  rostrum_object* result = nullptr;
+  const rostrum_status status = rostrum_read_step(step, &read, 1, timeout, &result);
+  if (status != ROSTRUM_OK) return status;
+  const std::unique_ptr<rostrum_object, void (*)(rostrum_object*)> object(result,
+                                                                          rostrum_free_object);
+  const rostrum_array& array = object->payload.arrays[0];
+  bytes.assign(static_cast<const char*>(array.data), array.shape[0]);
+  return status;
 }
 
 }  // namespace rostrum::adios2_engine

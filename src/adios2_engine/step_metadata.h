@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "rostrum/c.h"
+
 namespace rostrum::adios2_engine {
 
 // The name of the byte array that has the encoded RankMetadata.
@@ -37,8 +39,9 @@ struct AttributeRecord {
   adios2::DataType type = adios2::DataType::None;
   bool is_single_value = false;
   std::vector<std::string> elements;
+  uint64_t change_step = 0;  // In which its rank defined or last modified it. 0 in format 1.
 
-  bool operator==(const AttributeRecord& other) const {
+  bool HasSameValue(const AttributeRecord& other) const {
     return type == other.type && is_single_value == other.is_single_value &&
            elements == other.elements;
   }
@@ -53,5 +56,7 @@ struct RankMetadata {
 std::string EncodeMetadata(const RankMetadata& metadata);
 // Decodes a concatenation of encodings. Throws std::runtime_error if `bytes` is none.
 std::vector<RankMetadata> DecodeMetadata(std::string_view bytes);
+// Reads the encodings of all ranks, with the errors of rostrum_read_step.
+rostrum_status ReadMetadata(rostrum_step* step, double timeout, std::string& bytes);
 
 }  // namespace rostrum::adios2_engine

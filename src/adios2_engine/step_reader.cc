@@ -12,6 +12,9 @@ using adios2::Dims;
 using adios2::ShapeID;
 using adios2::core::VariableBase;
 
+// BeginStep and Close begin with an exchange of these, so ranks in different calls notice that.
+enum ReaderCall : char { kBeginsStep, kClosesAfterStep, kAbandonsStep };
+
 const StreamConnection& RequireStreamingMode(const StreamConnection& connection,
                                              adios2::Mode mode) {
   if (mode == adios2::Mode::Read) return connection;
@@ -32,8 +35,9 @@ void RemoveReaderVariables(adios2::core::IO& io, const adios2::core::Engine* rea
 }  // namespace
 
 StepReader::StepReader(adios2::core::Engine& engine, const std::string& file_name,
-                       adios2::Mode mode)
+                       adios2::Mode mode, EngineType type)
     : engine_(engine),
+      type_(type),
       connection_(*engine.io, file_name, GetCommunicator(engine)),
       cursor_(RequireStreamingMode(connection_, mode)) {
   RemoveReaderVariables(*engine.io, nullptr);
@@ -41,59 +45,79 @@ StepReader::StepReader(adios2::core::Engine& engine, const std::string& file_nam
 
 adios2::StepStatus StepReader::BeginStep(float timeout) {
   if (has_failed_) connection_.ThrowError("an earlier call has failed; open the stream again");
-  if (engine_.is_in_step) connection_.ThrowError("BeginStep was called again before EndStep");
+  if (engine_.is_in_step && !has_failed_read_) {
+    connection_.ThrowError("BeginStep was called again before EndStep");
+  }
   has_failed_ = true;
+  const size_t absent_rank =
+      AllGatherBytes(connection_.communicator(), has_failed_read_ ? kAbandonsStep : kBeginsStep)
+          .find_first_not_of(kBeginsStep);
+  if (absent_rank != std::string::npos) {
+    connection_.ThrowError("on rank " + std::to_string(absent_rank) +
+                           ", a Get has failed or Close was called; open the stream again");
+  }
   const adios2::StepStatus status = cursor_.Advance(timeout);
   if (status == adios2::StepStatus::OK) {
-    RemoveReaderVariables(*engine_.io, &engine_);
-    LoadIndex();
-    DefineVariables();
-    DefineAttributes();
+    if (type_ != EngineType::kSscOrDataMan) RemoveReaderVariables(*engine_.io, &engine_);
+    index_ = BuildStepIndex(DecodeMetadata(cursor_.metadata()), connection_.is_column_major());
+    connection_.RunOnAllRanks([&] {
+      DefineVariables();
+      DefineAttributes();
+    });
     engine_.is_in_step = true;
   }
   has_failed_ = false;
   return status;
 }
 
-void StepReader::LoadIndex() {
-  const rostrum_array_read read{kMetadataArray};
-  rostrum_object* result = nullptr;
-  const rostrum_status status =
-      rostrum_read_step(cursor_.step(), &read, 1, connection_.timeout(), &result);
-  if (status == ROSTRUM_INVALID_ARGUMENT) {
-    connection_.ThrowError(std::string("the step was not written through ADIOS2: ") +
-                           rostrum_get_error_message());
-  }
-  connection_.CheckStatus(status);
-  const UniqueHandle<rostrum_object> object(result, rostrum_free_object);
-  const rostrum_array& bytes = object->payload.arrays[0];
-  index_ = BuildStepIndex(DecodeMetadata({static_cast<const char*>(bytes.data), bytes.shape[0]}),
-                          connection_.is_column_major());
-}
-
+// With SSC and DataMan, a variable and its selection outlast the step.
 void StepReader::DefineVariables() {
+  adios2::core::IO& io = *engine_.io;
   for (const auto& [name, indexed] : index_.variables) {
-    VariableBase& variable =
-        *VisitType(indexed.type, [&, &name = name](auto type) -> VariableBase* {
-          return &engine_.io->DefineVariable<decltype(type)>(name, {}, {}, {}, false);
-        });
-    variable.reader = &engine_;
-    variable.available_step_count = 1;
-    if (indexed.kind == ShapeID::GlobalValue) continue;
-    // DefineVariable would refuse the array of strings that local values form.
     const bool is_local = indexed.kind == ShapeID::LocalArray;
-    variable.kind = is_local ? ShapeID::LocalArray : ShapeID::GlobalArray;
-    variable.is_single_value = false;
-    variable.shape = indexed.reader_shape;
-    variable.start = Dims(variable.shape.size());
-    variable.count = is_local ? indexed.blocks.front().reader_count : variable.shape;
+    const bool is_value = indexed.kind == ShapeID::GlobalValue;
+    const ShapeID kind = is_local || is_value ? indexed.kind : ShapeID::GlobalArray;
+    const auto entry = io.GetVariables().find(name);
+    VariableBase* variable = nullptr;
+    if (entry != io.GetVariables().end() && entry->second->reader == &engine_) {
+      variable = entry->second.get();
+      if (variable->type != indexed.type || variable->kind != kind) {
+        io.RemoveVariable(name);
+        variable = nullptr;
+      }
+    }
+    if (variable == nullptr) {
+      // DefineVariable would refuse the array of strings that local values form.
+      variable = VisitType(indexed.type, [&, &name = name](auto type) -> VariableBase* {
+        return &io.DefineVariable<decltype(type)>(name, {}, {}, {}, false);
+      });
+      variable->reader = &engine_;
+      variable->available_step_count = 1;
+      variable->kind = kind;
+      variable->is_single_value = is_value;
+    }
+    if (is_value) continue;
+    const bool has_selection = !is_local && variable->count != variable->shape;
+    variable->shape = indexed.reader_shape;
+    if (has_selection) continue;
+    variable->start = Dims(variable->shape.size());
+    variable->count = is_local ? indexed.blocks.front().reader_count : variable->shape;
   }
 }
 
 void StepReader::DefineAttributes() {
   adios2::core::IO& io = *engine_.io;
+  // An attribute outlasts its step, unless a new writer has replaced that.
+  for (auto entry = attribute_steps_.begin(); entry != attribute_steps_.end();) {
+    const bool is_replaced =
+        entry->second >= GetCurrentStep() && index_.attributes.count(entry->first) == 0;
+    if (is_replaced) io.RemoveAttribute(entry->first);
+    entry->second = std::min(entry->second, GetCurrentStep());
+    entry = is_replaced ? attribute_steps_.erase(entry) : std::next(entry);
+  }
   for (const auto& entry : index_.attributes) {
     const std::string& name = entry.first;
+    attribute_steps_.emplace(name, GetCurrentStep());
     const AttributeRecord& record = entry.second;
     const auto defined = io.GetAttributes().find(name);
     if (defined != io.GetAttributes().end() &&
@@ -153,9 +177,10 @@ void StepReader::GetValues(const std::string& name, const IndexedVariable& varia
   }
   VisitType(variable.type, [&](auto type) {
     using T = decltype(type);
-    T* values = reinterpret_cast<T*>(
-        MemoryBox::Select(data, sizeof(T), count, selection.memory_start, selection.memory_count)
-            .data);
+    T* values = reinterpret_cast<T*>(MemoryBox::Select(data, sizeof(T), count,
+                                                       ConvertMemoryStart(selection, start),
+                                                       selection.memory_count)
+                                         .data);
     for (const IndexedBlock& block : variable.blocks) {
       const size_t index = block.writer_rank - start.front();
       if (index >= count.front()) continue;
@@ -164,6 +189,21 @@ void StepReader::GetValues(const std::string& name, const IndexedVariable& varia
       values[index] = value;
     }
   });
+}
+
+// For SSC and DataMan, the memory start is the buffer's position in the global array. For the other
+// engines, it is the box's position in the buffer.
+Dims StepReader::ConvertMemoryStart(const ReadSelection& selection, const Dims& start) const {
+  Dims offsets = selection.memory_start;
+  if (type_ != EngineType::kSscOrDataMan || offsets.size() != start.size()) return offsets;
+  for (size_t axis = 0; axis < start.size(); ++axis) {
+    if (offsets[axis] > start[axis]) {
+      connection_.ThrowError("memory start " + FormatDimensions(selection.memory_start) +
+                             " exceeds start " + FormatDimensions(start));
+    }
+    offsets[axis] = start[axis] - offsets[axis];
+  }
+  return offsets;
 }
 
 bool StepReader::MayBlocksOverlap(const std::string& name) const {
@@ -199,8 +239,12 @@ void StepReader::AddReads(const VariableBase& target, const IndexedVariable& var
                            FormatDimensions(ConvertOrder(shape, is_column_major)) +
                            " of variable \"" + target.name + "\"");
   }
+  const bool selects_global_block = selects_block && variable.kind == ShapeID::GlobalArray;
+  const Dims memory_start =
+      ConvertMemoryStart(selection, selects_global_block ? variable.blocks[block_id].reader_start
+                                                         : ConvertOrder(start, is_column_major));
   const MemoryBox memory = MemoryBox::Select(data, target.element_size, count,
-                                             ConvertOrder(selection.memory_start, is_column_major),
+                                             ConvertOrder(memory_start, is_column_major),
                                              ConvertOrder(selection.memory_count, is_column_major));
   const std::string dtype = GetDtype(variable.type);
   const bool may_overlap = !selects_block && MayBlocksOverlap(target.name);
@@ -237,7 +281,8 @@ void StepReader::PerformGets() {
   const auto read_batch = [&] {
     const rostrum_status status = rostrum_read_step(cursor_.step(), batch.data(), batch.size(),
                                                     connection_.timeout(), nullptr);
-    has_failed_ |= status != ROSTRUM_OK;
+    // Nothing retains a step for a reader without a group, which may continue with the next one.
+    has_failed_read_ |= status != ROSTRUM_OK && (status != ROSTRUM_RETIRED || cursor_.has_group());
     connection_.CheckStatus(status);
     batch.clear();
   };
@@ -259,16 +304,18 @@ void StepReader::EndStep() {
 }
 
 void StepReader::Close() {
-  // The variables outlast the engine, until the IO opens another reader.
+  // With SSC and DataMan, the variables outlast the engine, until the IO opens another reader.
+  if (type_ != EngineType::kSscOrDataMan) RemoveReaderVariables(*engine_.io, &engine_);
   for (const auto& [name, variable] : engine_.io->GetVariables()) {
     if (variable->reader == &engine_) variable->reader = nullptr;
   }
-  if (has_failed_) return;
-  if (engine_.is_in_step) {
-    EndStep();  // The program has abandoned the step, so the next reader receives it again.
-  } else {
-    cursor_.AcknowledgeStep();
-  }
+  if (std::exchange(has_failed_, true)) return;
+  // If any rank has abandoned the step, the next reader receives it again.
+  const std::string calls =
+      AllGatherBytes(connection_.communicator(),
+                     has_failed_read_ || engine_.is_in_step ? kAbandonsStep : kClosesAfterStep);
+  if (calls.find_first_not_of(kClosesAfterStep) == std::string::npos) cursor_.AcknowledgeStep();
+  if (engine_.is_in_step && !has_failed_read_) EndStep();
 }
 
 }  // namespace rostrum::adios2_engine

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "adios2_engine/engine_type.h"
 #include "adios2_engine/memory_box.h"
 #include "adios2_engine/step_cursor.h"
 #include "adios2_engine/step_index.h"
@@ -25,7 +27,8 @@ struct ReadSelection {
 // Construction, BeginStep and Close are collective.
 class StepReader {
  public:
-  StepReader(adios2::core::Engine& engine, const std::string& file_name, adios2::Mode mode);
+  StepReader(adios2::core::Engine& engine, const std::string& file_name, adios2::Mode mode,
+             EngineType type);
 
   adios2::StepStatus BeginStep(float timeout);
   size_t GetCurrentStep() const { return cursor_.step_number(); }
@@ -47,20 +50,25 @@ class StepReader {
     bool follows_earlier_reads = false;  // It may overwrite their results.
   };
 
-  void LoadIndex();
   void DefineVariables();
   void DefineAttributes();
   void GetValues(const std::string& name, const IndexedVariable& variable, void* data,
                  const ReadSelection& selection) const;
   void AddReads(const adios2::core::VariableBase& target, const IndexedVariable& variable,
                 void* data, const ReadSelection& selection);
+  // `start` is in the global array, and in the reader's order like `selection`.
+  adios2::Dims ConvertMemoryStart(const ReadSelection& selection, const adios2::Dims& start) const;
   bool MayBlocksOverlap(const std::string& name) const;
 
   adios2::core::Engine& engine_;
+  const EngineType type_;
   const StreamConnection connection_;
   StepCursor cursor_;
   StepIndex index_;
-  bool has_failed_ = false;  // The current step is then not acknowledged.
+  std::map<std::string, size_t> attribute_steps_;  // The step that first had each attribute.
+  // After either, the current step is not acknowledged.
+  bool has_failed_read_ = false;
+  bool has_failed_ = false;  // Equal on all ranks, which then make no further collective call.
   std::vector<BlockRead> reads_;
 };
 

@@ -12,7 +12,9 @@ namespace {
 
 using adios2::core::VariableBase;
 
-// BP5 copies smaller deferred blocks at once, so programs that reuse their memory too early work.
+// Programs that reuse their memory too early work wherever the engine that they were written for
+// copies a deferred block at once: BP5 below this size or with a memory selection, and the others
+// always.
 constexpr size_t kMinBorrowedBytes = 4 << 20;
 
 // EndStep and Close begin with an exchange of these, so ranks in different calls notice that.
@@ -41,33 +43,23 @@ void ComputeMinMax(const MemoryBox& memory, BlockRecord& block) {
   block.max = EncodeElement(*std::max_element(maxima.begin(), maxima.end()));
 }
 
-AttributeRecord DescribeAttribute(const adios2::core::AttributeBase& base) {
-  AttributeRecord record{base.type, base.is_single_value};
-  VisitType(base.type, [&](auto type) {
-    const auto& attribute = static_cast<const adios2::core::Attribute<decltype(type)>&>(base);
-    if (base.is_single_value) {
-      record.elements.push_back(EncodeElement(attribute.value));
-    } else {
-      for (const auto& element : attribute.elements)
-        record.elements.push_back(EncodeElement(element));
-    }
-  });
-  return record;
-}
-
 }  // namespace
 
 StepWriter::StepWriter(adios2::core::Engine& engine, const std::string& file_name,
-                       adios2::Mode mode)
+                       adios2::Mode mode, EngineType type)
     : engine_(engine),
+      type_(type),
       connection_(*engine.io, file_name, GetCommunicator(engine)),
       has_statistics_(connection_.parameters().GetInteger("StatsLevel") != 0),
       is_asynchronous_(connection_.parameters().GetFlag("AsyncWrite").value_or(false)) {
   if (mode != adios2::Mode::Write && mode != adios2::Mode::Append) {
     connection_.ThrowError("the mode must be Write, Append or Read");
   }
-  run_ = DecodeElement<WriterRun>(connection_.RunOnRoot(
-      [&] { return EncodeElement(BeginWriterRun(connection_, mode == adios2::Mode::Append)); }));
+  run_ = DecodeElement<WriterRun>(connection_.RunOnRoot([&] {
+    const WriterRun run = BeginWriterRun(connection_, mode == adios2::Mode::Append);
+    if (run.first_step > 0) attributes_.InheritFromStep(run.first_step - 1);
+    return EncodeElement(run);
+  }));
   step_ = next_step_ = run_.first_step;
 }
 
@@ -117,7 +109,9 @@ void StepWriter::Put(VariableBase& variable, const void* data, bool is_deferred)
                         ConvertOrder(variable.memory_count, is_column_major));
   const size_t index = AddBlock(variable).blocks.size() - 1;
   blocks_.push_back({variable.name, index, memory, true});
-  if (!is_deferred || memory.CountBytes() < kMinBorrowedBytes) CopyBlock(blocks_.back());
+  const bool may_borrow = is_deferred && type_ == EngineType::kRostrum &&
+                          variable.memory_count.empty() && memory.CountBytes() >= kMinBorrowedBytes;
+  if (!may_borrow) CopyBlock(blocks_.back());
 }
 
 size_t StepWriter::PrepareSpan(VariableBase& variable) {
@@ -175,21 +169,17 @@ void StepWriter::PerformPuts() {
   }
 }
 
-// Every step has all attributes, because a reader may start at any step.
-void StepWriter::CollectAttributes() {
-  RankMetadata own;
-  for (const auto& [name, attribute] : engine_.io->GetAttributes()) {
-    own.attributes[name] = DescribeAttribute(*attribute);
-  }
-  const std::string encoding = connection_.RunOnRoot([&] { return EncodeMetadata(own); });
-  if (connection_.communicator().Rank() != 0) {
-    const std::vector<RankMetadata> root = DecodeMetadata(encoding);
-    for (const auto& [name, record] : root.front().attributes) {
-      const auto entry = own.attributes.find(name);
-      if (entry != own.attributes.end() && entry->second == record) own.attributes.erase(entry);
+// As in ADIOS2's engines, a global array has the shape that it has at the end of the step.
+void StepWriter::UpdateShapes() {
+  const adios2::core::IO::VariableMap& variables = engine_.io->GetVariables();
+  for (auto& [name, record] : metadata_.variables) {
+    const auto entry = variables.find(name);
+    if (entry == variables.end() || record.kind != adios2::ShapeID::GlobalArray) continue;
+    const VariableBase& variable = *entry->second;
+    if (variable.kind == record.kind && variable.shape.size() == record.shape.size()) {
+      record.shape = ConvertOrder(variable.shape, connection_.is_column_major());
     }
   }
-  metadata_.attributes = std::move(own.attributes);
 }
 
 void StepWriter::PutVersion() {
@@ -261,7 +251,8 @@ void StepWriter::PutVersion() {
 void StepWriter::PutStep() {
   engine_.is_in_step = false;
   has_failed_ = true;
-  CollectAttributes();
+  UpdateShapes();
+  metadata_.attributes = attributes_.Collect(*engine_.io, next_step_);
   connection_.RunOnAllRanks([&] { PutVersion(); });
   has_failed_ = false;
   ++next_step_;
@@ -282,8 +273,8 @@ void StepWriter::CheckAllRanksJoinStep(const std::string& calls) {
   }
   engine_.is_in_step = false;
   has_failed_ = true;
-  connection_.ThrowError("rank " + std::to_string(idle_rank) + " has called Close instead of step " +
-                         std::to_string(next_step_));
+  connection_.ThrowError("rank " + std::to_string(idle_rank) +
+                         " has called Close instead of step " + std::to_string(next_step_));
 }
 
 void StepWriter::EndStep() {

@@ -4,9 +4,11 @@
 #include <string>
 #include <vector>
 
+#include "adios2_engine/engine_type.h"
 #include "adios2_engine/memory_box.h"
 #include "adios2_engine/step_metadata.h"
 #include "adios2_engine/stream_connection.h"
+#include "adios2_engine/writer_attributes.h"
 #include "adios2_engine/writer_run.h"
 
 namespace rostrum::adios2_engine {
@@ -15,10 +17,12 @@ namespace rostrum::adios2_engine {
 // Block with the variable's name. Construction, EndStep and Close are collective.
 class StepWriter {
  public:
-  StepWriter(adios2::core::Engine& engine, const std::string& file_name, adios2::Mode mode);
+  StepWriter(adios2::core::Engine& engine, const std::string& file_name, adios2::Mode mode,
+             EngineType type);
 
   adios2::StepStatus BeginStep(float timeout);
-  size_t GetCurrentStep() const { return step_; }
+  // BP5 advances at EndStep, and the other engines at BeginStep.
+  size_t GetCurrentStep() const { return type_ == EngineType::kRostrum ? next_step_ : step_; }
   size_t CountSteps() const { return next_step_; }
   void Put(adios2::core::VariableBase& variable, const void* data, bool is_deferred);
   // Returns the key under which the variable keeps the span of the following PutSpan.
@@ -42,7 +46,7 @@ class StepWriter {
   VariableRecord& AddBlock(const adios2::core::VariableBase& variable);
   MemoryBox AllocateBuffer(size_t element_size, const adios2::Dims& count);
   void CopyBlock(PendingBlock& block);
-  void CollectAttributes();
+  void UpdateShapes();
   void PutVersion();
   // Collective. Either every rank has put its version, or every rank throws.
   void PutStep();
@@ -50,10 +54,12 @@ class StepWriter {
   void CheckAllRanksJoinStep(const std::string& calls);
 
   adios2::core::Engine& engine_;
+  const EngineType type_;
   const StreamConnection connection_;
   const bool has_statistics_;
   const bool is_asynchronous_;
   WriterRun run_;
+  WriterAttributes attributes_{connection_};
   int64_t step_ = 0;
   int64_t next_step_ = 0;
   bool has_failed_ = false;  // Equal on all ranks, which then make no further collective call.

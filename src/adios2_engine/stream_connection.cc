@@ -136,16 +136,26 @@ std::string StreamConnection::RunOnRoot(const std::function<std::string()>& func
 }
 
 void StreamConnection::RunOnAllRanks(const std::function<void()>& function) const {
+  IsTrueOnAllRanks([&] {
+    function();
+    return true;
+  });
+}
+
+bool StreamConnection::IsTrueOnAllRanks(const std::function<bool()>& function) const {
+  enum Outcome : char { kFalse, kTrue, kError };
+  Outcome outcome = kError;
   std::exception_ptr own_error;
   std::string message;
   try {
-    function();
+    outcome = function() ? kTrue : kFalse;
   } catch (const std::exception& error) {
     own_error = std::current_exception();
     message = error.what();
   }
-  const size_t failed_rank = AllGatherBytes(communicator_, own_error ? 1 : 0).find(char{1});
-  if (failed_rank == std::string::npos) return;
+  const std::string outcomes = AllGatherBytes(communicator_, outcome);
+  const size_t failed_rank = outcomes.find(kError);
+  if (failed_rank == std::string::npos) return outcomes.find(kFalse) == std::string::npos;
   message = communicator_.BroadcastValue(message, static_cast<int>(failed_rank));
   if (own_error) std::rethrow_exception(own_error);
   throw std::runtime_error(message + " (on rank " + std::to_string(failed_rank) + ")");
@@ -156,6 +166,16 @@ UniqueHandle<rostrum_stream_info> StreamConnection::FindStream() const {
   const rostrum_status status = rostrum_get_stream(client(), stream_.c_str(), timeout_, &info);
   if (status != ROSTRUM_NOT_FOUND) CheckStatus(status);
   return {info, rostrum_free_stream_info};
+}
+
+UniqueHandle<rostrum_step> StreamConnection::FindStep(int64_t number) const {
+  rostrum_get_step_options options = ROSTRUM_GET_STEP_OPTIONS_INIT;
+  options.step = number;
+  rostrum_step* step = nullptr;
+  const rostrum_status status =
+      rostrum_get_step(client(), stream_.c_str(), &options, timeout_, &step);
+  if (status != ROSTRUM_NOT_FOUND && status != ROSTRUM_RETIRED) CheckStatus(status);
+  return {step, rostrum_free_step};
 }
 
 }  // namespace rostrum::adios2_engine

@@ -51,8 +51,12 @@ class StreamConnection {
   std::string RunOnRoot(const std::function<std::string()>& function) const;
   // Collective. Runs `function` on every rank. If it throws on any rank, this throws on all.
   void RunOnAllRanks(const std::function<void()>& function) const;
+  // The same, and returns whether `function` has returned true on every rank.
+  bool IsTrueOnAllRanks(const std::function<bool()>& function) const;
   // Returns null if the stream does not exist.
   UniqueHandle<rostrum_stream_info> FindStream() const;
+  // Returns null if the step is not complete, or has retired.
+  UniqueHandle<rostrum_step> FindStep(int64_t number) const;
 
  private:
   const Parameters parameters_;

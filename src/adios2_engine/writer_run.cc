@@ -46,18 +46,20 @@ void WaitUntilConsumed(const StreamConnection& connection, const GroupSet& group
   for (const std::string& group : groups) {
     const bool is_consumed = deadline.WaitUntil([&] {
       uint64_t version_count = 0;
-      connection.CheckStatus(rostrum_engine_count_unread_versions(
-          connection.client(), stream.c_str(), group.c_str(), connection.timeout(),
-          &version_count));
+      connection.CheckStatus(
+          rostrum_engine_count_unread_versions(connection.client(), stream.c_str(), group.c_str(),
+                                               connection.timeout(), &version_count));
       return version_count == 0;
     });
     if (is_consumed) continue;
     connection.ThrowError(
         "reader group \"" + group + "\" has not read all steps within OpenTimeoutSecs, and " +
         (appends ? "ReaderGroups omits it; list it, or discard its unread steps with `rostrum "
-                   "stream update " + stream + " --remove-group " + group + " --force`"
+                   "stream update " +
+                       stream + " --remove-group " + group + " --force`"
                  : "Mode::Write would discard them; use Mode::Append, or discard them with "
-                   "`rostrum stream delete " + stream + "`"));
+                   "`rostrum stream delete " +
+                       stream + "`"));
   }
 }
 

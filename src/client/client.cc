@@ -104,7 +104,9 @@ Status ChangeStream(Client::Impl& impl, std::string_view stream,
   const auto is_in_stream = [&](std::string_view name, std::optional<int64_t> /*step*/) {
     return GetStreamName(name) == stream;
   };
-  const auto send_change = [&] { return SendStreamChange(impl, stream, change, required_run, context); };
+  const auto send_change = [&] {
+    return SendStreamChange(impl, stream, change, required_run, context);
+  };
   if (std::holds_alternative<session::StreamDeletion>(change)) {
     return RemoveAfterEarlierPuts(impl, is_in_stream, context, send_change);
   }

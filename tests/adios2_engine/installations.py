@@ -166,7 +166,9 @@ class Workspace:
     def start_python(self, source, rank_count=None, run_options=(), **options):
         """Start `source` with the names of programs/snippet_support.py, which reads `options`."""
         path = self.directory / f"program{len(self._jobs)}.py"
-        path.write_text((PROGRAM_DIRECTORY / "snippet_support.py").read_text() + textwrap.dedent(source))
+        path.write_text(
+            (PROGRAM_DIRECTORY / "snippet_support.py").read_text() + textwrap.dedent(source)
+        )
         command = [self.installation.python, "-m", "mpi4py", path, json.dumps(options)]
         return self.start_program(*command, rank_count=rank_count, run_options=run_options)
 

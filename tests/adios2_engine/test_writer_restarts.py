@@ -176,7 +176,9 @@ def test_random_restarts_conserve_unread_steps(workspace, seed):
             first_step = min(kept_count, step_count) if mode == "Append" else 0
             step_count = first_step + len(values)
             # A new group also receives the steps that are retained for the others.
-            retained = {step: value for steps in unread_values.values() for step, value in steps.items()}
+            retained = {
+                step: value for steps in unread_values.values() for step, value in steps.items()
+            }
             unread_values = {
                 group: {
                     step: value

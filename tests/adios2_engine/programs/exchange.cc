@@ -148,7 +148,8 @@ class Writer {
     context_.engine.Put(variable, elements->data(),
                         is_deferred ? adios2::Mode::Deferred : adios2::Mode::Sync);
     variable.SetMemorySelection();
-    if (!is_deferred) std::fill(elements->begin(), elements->end(), T{});
+    // BP5 also copies a deferred block with a memory selection at once.
+    if (method != Method::kDeferred) std::fill(elements->begin(), elements->end(), T{});
   }
 
   template <typename T>
@@ -163,7 +164,7 @@ class Writer {
     }
   }
 
-  // An engine does not copy a deferred block of over 4 MiB at the Put.
+  // An engine does not copy a deferred block of over 4 MiB at the Put, unless it has ghost cells.
   void PutLargeBlocks() {
     const Dims shape{2 * context_.size, 600, 900};
     for (size_t index = 0; index < 2; ++index) {
