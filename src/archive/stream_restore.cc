@@ -14,6 +14,7 @@
 #include "client/client_impl.h"
 #include "client/name_states.h"
 #include "protocol/admin_messages.h"
+#include "protocol/name_restore_messages.h"
 #include "protocol/names.h"
 #include "protocol/space_directory.h"
 
@@ -156,6 +157,7 @@ class StreamRestorer {
 
   Status RestoreContents(std::span<const ArchiveManifest> streams) {
     const std::jthread renewal_thread = StartRenewals(streams);
+    ROSTRUM_RETURN_IF_ERROR(MarkShards(/*is_restoring=*/true));
     const std::map<PhaseKey, RunPhase> phases = PlanPhases(streams, max_regular_bytes_);
     for (const auto& [key, phase] : phases) {
       for (const NamePart& part : phase.parts) {
@@ -172,10 +174,19 @@ class StreamRestorer {
       }));
     }
     ROSTRUM_RETURN_IF_ERROR(RunForEachStream(streams, &StreamRestorer::FinishStream));
+    ROSTRUM_RETURN_IF_ERROR(MarkShards(/*is_restoring=*/false));
     return RunForEachStream(streams, &StreamRestorer::FinishImport);
   }
 
  private:
+  Status MarkShards(bool is_restoring) {
+    if (!options_.is_new_space) return {};
+    return RunUntilFirstError(map_.shards.size(), options_.thread_count, [&](size_t index) {
+      const session::MarkRestoreRequest request{{static_cast<RaftGroupId>(index), is_restoring}};
+      return NameStateAccess::GetImpl(client_).Call(request, options_.call).status();
+    });
+  }
+
   Status RunForEachStream(std::span<const ArchiveManifest> streams,
                           Status (StreamRestorer::*method)(const ArchiveManifest&)) {
     return RunUntilFirstError(streams.size(), options_.thread_count,
@@ -217,7 +228,17 @@ class StreamRestorer {
                        "delete it, and repeat the update after the import",
                        stream.stream_name);
     }
+    ROSTRUM_RETURN_IF_ERROR(CheckRetainsEverything(stream, target.options));
     return CheckProtection(stream);
+  }
+
+  // The restore leaves the target's settings alone if the archive has none.
+  static Status CheckRetainsEverything(const ArchiveManifest& stream, const StreamOptions& target) {
+    if (stream.HasSettings() || target == GetOptionsDuringRestore(target)) return {};
+    return MakeError(ErrorCode::kAlreadyExists,
+                     "stream {:?} has a retention condition or max_bytes, but the archive has no "
+                     "settings; delete the stream, and create it after the import",
+                     stream.stream_name);
   }
 
   Status CheckProtection(const ArchiveManifest& stream) {
@@ -281,7 +302,16 @@ class StreamRestorer {
   }
 
   Status DeclareStream(const ArchiveManifest& stream) {
-    if (!stream.HasSettings()) return ReserveStream(stream);
+    if (!stream.HasSettings()) {
+      // Without an entry in the map, a stream counts as deleted whenever the map forgets the
+      // deletion of another. A space that has its limit of entries refuses this one.
+      if (!options_.is_new_space) {
+        const Status status = NameStateAccess::ChangeStream(
+            client_, stream.stream_name, session::StreamRegistration{}, options_.call);
+        if (status.code() != ErrorCode::kInvalidArgument) ROSTRUM_RETURN_IF_ERROR(status);
+      }
+      return ReserveStream(stream);
+    }
     const StreamEntry& entry = stream.stream;
     StreamOptions initial_options = entry.initial_options.value_or(entry.options);
     // Only the stream's present protection has to fit in this space.
@@ -290,6 +320,12 @@ class StreamRestorer {
       initial_options.tolerated_failures.reset();
     }
     Status status = client_.CreateStream(stream.stream_name, initial_options, options_.call);
+    // Likewise its present durability.
+    if (status.code() == ErrorCode::kInvalidArgument &&
+        initial_options.durability > entry.options.durability) {
+      initial_options.durability = entry.options.durability;
+      status = client_.CreateStream(stream.stream_name, initial_options, options_.call);
+    }
     if (status.code() == ErrorCode::kAlreadyExists) {
       status = client_.CreateStream(stream.stream_name, entry.options, options_.call);
     }
@@ -302,6 +338,12 @@ class StreamRestorer {
 
   Status FinishStream(const ArchiveManifest& stream) {
     ROSTRUM_RETURN_IF_ERROR(RestoreRunHistory(stream));
+    if (!stream.collective_groups.empty()) {
+      ROSTRUM_RETURN_IF_ERROR(SendRuns({.shard = map_.GetShard(stream.stream_name),
+                                        .stream = stream.stream_name,
+                                        .call_epoch = map_.epoch,
+                                        .collective_groups = stream.collective_groups}));
+    }
     if (stream.HasSettings()) {
       const StreamEntry& entry = stream.stream;
       const session::StreamRestoration restoration{
@@ -310,6 +352,13 @@ class StreamRestorer {
                                           : stream.space_tolerated_failures};
       ROSTRUM_RETURN_IF_ERROR(
           NameStateAccess::ChangeStream(client_, stream.stream_name, restoration, options_.call));
+    } else if (!options_.is_new_space) {
+      // Another client may have created the stream since it was found empty.
+      const Result<StreamInfo> target = client_.GetStream(stream.stream_name, options_.call);
+      if (target.code() != ErrorCode::kNotFound) {
+        ROSTRUM_RETURN_IF_ERROR(target);
+        ROSTRUM_RETURN_IF_ERROR(CheckRetainsEverything(stream, target->options));
+      }
     }
     if (stream.stream.state == StreamState::kClosed)
       return client_.CloseStream(stream.stream_name, options_.call);
@@ -337,9 +386,12 @@ class StreamRestorer {
   }
 
   Status RestoreRunHistory(const ArchiveManifest& stream) {
-    if (stream.runs.record.revision == 0 && !stream.runs.is_derived &&
-        !stream.runs.has_steps_before_recovery) {
-      return {};
+    if (!stream.runs.NeedsEveryShard()) {
+      if (!stream.runs.is_derived) return {};
+      // `begin_run` asks every shard, so that of any name suffices, and has had the flag before.
+      const std::string& name =
+          stream.names.empty() ? stream.stream_name : stream.names.front().state.name;
+      return SendRuns({map_.GetShard(name), stream.stream_name, map_.epoch, {}, stream.runs});
     }
     const std::vector<PendingSteps> pending_steps = DividePendingSteps(stream, map_);
     RestoreRunsRequest request{{}, stream.stream_name, map_.epoch, stream.runs.runs, stream.runs};

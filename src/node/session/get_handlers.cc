@@ -35,8 +35,10 @@ Task<Result<session::ObjectReply>> GetHandlers::GetObject(session::GetRequest re
                                               request.ignores_group_loss);
     Result<OpenedObject> object = co_await opening;
     if (object.ok()) {
-      // Reading ahead would move whole objects for a client that needs parts of them.
-      if (!request.is_partial && (request.selector.version || request.selector.step)) {
+      // Reading ahead would move whole objects for a client that needs parts of them, and
+      // versions that other nodes save for a checkpoint.
+      if (!request.is_partial && !request.pinned_input &&
+          (request.selector.version || request.selector.step)) {
         read_ahead_.RecordGet(object->record);
       }
       co_return context_.ExportObject(std::move(*object));
@@ -49,8 +51,9 @@ Task<Result<session::ObjectReply>> GetHandlers::GetObject(session::GetRequest re
 }
 
 Task<Result<std::vector<SelectedBytes>>> GetHandlers::ReadSelections(
-    session::ReadSelectionsRequest request) {
-  return context_.reader.fetcher().selections().ServeClient(std::move(request), context_.is_local);
+    session::ReadSelectionsRequest request, ReplyLease& lease) {
+  return context_.reader.fetcher().selections().ServeClient(std::move(request), context_.is_local,
+                                                            lease);
 }
 
 Task<Result<EmptyReply>> GetHandlers::ReportCorruption(session::ReportCorruptionRequest request) {
