@@ -1,5 +1,6 @@
 #include "adios2_engine/memory_box.h"
 
+#include <algorithm>
 #include <stdexcept>
 
 namespace rostrum::adios2_engine {
@@ -45,6 +46,12 @@ size_t MemoryBox::CountBytes() const {
   size_t byte_count = element_size;
   for (const size_t length : count) byte_count *= length;
   return byte_count;
+}
+
+void MemoryBox::CopyTo(char* destination) const {
+  VisitRows([&](const char* row, size_t length) {
+    destination = std::copy_n(row, length * element_size, destination);
+  });
 }
 
 rostrum_array MemoryBox::Describe(const char* name, const char* dtype) const {

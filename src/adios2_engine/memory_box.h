@@ -30,6 +30,8 @@ struct MemoryBox {
 
   MemoryBox SelectPart(const adios2::Dims& start, const adios2::Dims& part_count) const;
   size_t CountBytes() const;
+  // Stores the elements contiguously.
+  void CopyTo(char* destination) const;
   // The result points to this object and to its arguments.
   rostrum_array Describe(const char* name, const char* dtype) const;
 

@@ -129,7 +129,9 @@ StepIndex BuildStepIndex(std::vector<RankMetadata> ranks, bool is_reader_column_
                                "\" differ in their number of dimensions");
     }
     variable.reader_shape = ConvertOrder(variable.shape, is_reader_column_major);
+    uint64_t array_count = 0;
     for (IndexedBlock& block : variable.blocks) {
+      if (!block.is_packed) block.array_index = array_count++;
       block.reader_start = ConvertOrder(block.start, is_reader_column_major);
       block.reader_count = ConvertOrder(block.count, is_reader_column_major);
     }

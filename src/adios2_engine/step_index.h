@@ -12,6 +12,8 @@ namespace rostrum::adios2_engine {
 
 struct IndexedBlock : BlockRecord {
   int writer_rank = 0;
+  uint64_t array_index =
+      0;  // Among the step's arrays with the variable's name, unless it is packed.
   // In the reader's order. ADIOS2 keeps pointers to these.
   adios2::Dims reader_start;
   adios2::Dims reader_count;

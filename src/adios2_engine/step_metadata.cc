@@ -17,6 +17,7 @@ void VisitFields(Record& record, Visitor& visitor) {
   using Type = std::remove_const_t<Record>;
   if constexpr (std::is_same_v<Type, BlockRecord>) {
     visitor(record.start, record.count, record.value, record.min, record.max);
+    if (visitor.format_version >= 2) visitor(record.is_packed, record.packed_offset);
   } else if constexpr (std::is_same_v<Type, VariableRecord>) {
     visitor(record.type, record.kind, record.shape, record.blocks);
   } else if constexpr (std::is_same_v<Type, AttributeRecord>) {

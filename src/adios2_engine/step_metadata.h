@@ -22,13 +22,15 @@ struct BlockRecord {
   std::string value;  // Of a variable that is no array.
   std::string min;    // These two are empty without statistics.
   std::string max;
+  bool is_packed = false;  // See packed_blocks.h. Never in format 1.
+  size_t packed_offset = 0;
 };
 
 struct VariableRecord {
   adios2::DataType type = adios2::DataType::None;
   adios2::ShapeID kind = adios2::ShapeID::Unknown;
   adios2::Dims shape;
-  std::vector<BlockRecord> blocks;  // In the order of the version's arrays with this name.
+  std::vector<BlockRecord> blocks;  // The version's arrays with this name have this order.
 
   bool IsValue() const {
     return kind == adios2::ShapeID::GlobalValue || kind == adios2::ShapeID::LocalValue;

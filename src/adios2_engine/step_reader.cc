@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "adios2_engine/element_types.h"
+#include "adios2_engine/packed_blocks.h"
 
 namespace rostrum::adios2_engine {
 namespace {
@@ -268,31 +269,50 @@ void StepReader::AddReads(const VariableBase& target, const IndexedVariable& var
     }
     if (axis < shape.size()) continue;
     if (part_count == count) reads_.resize(first_read);  // It hides all earlier blocks.
-    reads_.push_back({target.name, dtype, index, ranges, memory.SelectPart(part_start, part_count),
+    reads_.push_back({target.name, dtype, &block, ranges, memory.SelectPart(part_start, part_count),
                       may_overlap && reads_.size() > first_read});
   }
 }
 
 void StepReader::PerformGets() {
   const std::vector<BlockRead> reads = std::exchange(reads_, {});
+  const auto check_status = [&](rostrum_status status) {
+    // Nothing retains a step for a reader without a group, which may continue with the next one.
+    has_failed_read_ |= status != ROSTRUM_OK && (status != ROSTRUM_RETIRED || cursor_.has_group());
+    connection_.CheckStatus(status);
+  };
+  PackedBlockReader packed_reader;
+  std::vector<PackedBlockReader::Source> sources;
+  for (const BlockRead& read : reads) {
+    const IndexedBlock& block = *read.block;
+    if (!block.is_packed) continue;
+    sources.push_back(packed_reader.AddBox(block.writer_rank, block.packed_offset,
+                                           read.destination.element_size, block.count,
+                                           read.ranges));
+  }
+  check_status(packed_reader.ReadBoxes(cursor_.step(), connection_.timeout()));
+
   std::vector<rostrum_array> destinations;
   destinations.reserve(reads.size());
   std::vector<rostrum_array_read> batch;
   const auto read_batch = [&] {
-    const rostrum_status status = rostrum_read_step(cursor_.step(), batch.data(), batch.size(),
-                                                    connection_.timeout(), nullptr);
-    // Nothing retains a step for a reader without a group, which may continue with the next one.
-    has_failed_read_ |= status != ROSTRUM_OK && (status != ROSTRUM_RETIRED || cursor_.has_group());
-    connection_.CheckStatus(status);
+    if (batch.empty()) return;
+    check_status(rostrum_read_step(cursor_.step(), batch.data(), batch.size(),
+                                   connection_.timeout(), nullptr));
     batch.clear();
   };
+  auto source = sources.begin();
   for (const BlockRead& read : reads) {
-    if (read.follows_earlier_reads) read_batch();
+    if (read.follows_earlier_reads || read.block->is_packed) read_batch();
+    if (read.block->is_packed) {
+      check_status(packed_reader.CopyBox(*source++, read.destination, read.dtype.c_str()));
+      continue;
+    }
     destinations.push_back(read.destination.Describe(nullptr, read.dtype.c_str()));
     batch.push_back({read.variable.c_str(), read.ranges.data(), read.ranges.size(),
-                     &destinations.back(), nullptr, 0, &read.block_index});
+                     &destinations.back(), nullptr, 0, &read.block->array_index});
   }
-  if (!batch.empty()) read_batch();
+  read_batch();
 }
 
 // Programs compute after EndStep, so the step is acknowledged only at the next BeginStep or at

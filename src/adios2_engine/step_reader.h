@@ -44,7 +44,7 @@ class StepReader {
   struct BlockRead {
     std::string variable;
     std::string dtype;
-    uint64_t block_index = 0;
+    const IndexedBlock* block = nullptr;
     std::vector<rostrum_range> ranges;
     MemoryBox destination;
     bool follows_earlier_reads = false;  // It may overwrite their results.

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "adios2_engine/element_types.h"
+#include "adios2_engine/packed_blocks.h"
 
 namespace rostrum::adios2_engine {
 namespace {
@@ -16,6 +17,8 @@ using adios2::core::VariableBase;
 // copies a deferred block at once: BP5 below this size or with a memory selection, and the others
 // always.
 constexpr size_t kMinBorrowedBytes = 4 << 20;
+// Fewer blocks fit in an object unless each description has over 4 KiB.
+constexpr size_t kMinPackedBlockCount = 1024;
 
 // EndStep and Close begin with an exchange of these, so ranks in different calls notice that.
 enum WriterCall : char { kEndsStep, kClosesInStep, kClosesBetweenSteps, kClosesWithAttributes };
@@ -155,10 +158,7 @@ MemoryBox StepWriter::AllocateBuffer(size_t element_size, const adios2::Dims& co
 
 void StepWriter::CopyBlock(PendingBlock& block) {
   const MemoryBox copy = AllocateBuffer(block.memory.element_size, block.memory.count);
-  char* destination = copy.data;
-  block.memory.VisitRows([&](const char* row, size_t length) {
-    destination = std::copy_n(row, length * copy.element_size, destination);
-  });
+  block.memory.CopyTo(copy.data);
   block.memory = copy;
   block.is_borrowed = false;
 }
@@ -188,6 +188,47 @@ void StepWriter::PutVersion() {
     connection_.ThrowError("the engine does not support derived variables");
   }
 #endif
+  for (const PendingBlock& pending : blocks_) {
+    VariableRecord& variable = metadata_.variables.at(pending.variable);
+    if (!has_statistics_ || !adios2::TypeHasMinMax(variable.type)) continue;
+    VisitType(variable.type, [&](auto type) {
+      using T = decltype(type);
+      if constexpr (std::is_arithmetic_v<T>) {
+        ComputeMinMax<T>(pending.memory, variable.blocks[pending.index]);
+      }
+    });
+  }
+  // One step is in flight, and no step follows a failed one.
+  if (is_asynchronous_) {
+    connection_.CheckStatus(rostrum_flush_puts(connection_.client(), ROSTRUM_NO_TIMEOUT));
+  }
+  // Only the library knows the size of the descriptions. A put that it refuses for another reason
+  // fails again.
+  rostrum_status status = PutSeparateBlocks();
+  if (status == ROSTRUM_INVALID_ARGUMENT && blocks_.size() >= kMinPackedBlockCount) {
+    status = PutPackedBlocks();
+  }
+  connection_.CheckStatus(status);
+}
+
+rostrum_status StepWriter::PutPackedBlocks() {
+  size_t byte_count = 0;
+  for (const PendingBlock& pending : blocks_) byte_count += pending.memory.CountBytes();
+  const MemoryBox memory = AllocateBuffer(1, {byte_count});
+  size_t offset = 0;
+  for (const PendingBlock& pending : blocks_) {
+    BlockRecord& record = metadata_.variables.at(pending.variable).blocks[pending.index];
+    record.is_packed = true;
+    record.packed_offset = offset;
+    pending.memory.CopyTo(memory.data + offset);
+    offset += pending.memory.CountBytes();
+  }
+  const std::string name = GetPackedArrayName(connection_.communicator().Rank());
+  const uint64_t start = 0;
+  return PutArrays({memory.Describe(name.c_str(), "|u1")}, {{&start, memory.count.data()}});
+}
+
+rostrum_status StepWriter::PutSeparateBlocks() {
   struct Geometry {
     std::string dtype;
     adios2::Dims start;
@@ -197,14 +238,8 @@ void StepWriter::PutVersion() {
   std::vector<rostrum_array> arrays;
   std::vector<rostrum_block> blocks;
   for (const PendingBlock& pending : blocks_) {
-    VariableRecord& variable = metadata_.variables.at(pending.variable);
-    BlockRecord& record = variable.blocks[pending.index];
-    if (has_statistics_ && adios2::TypeHasMinMax(variable.type)) {
-      VisitType(variable.type, [&](auto type) {
-        using T = decltype(type);
-        if constexpr (std::is_arithmetic_v<T>) ComputeMinMax<T>(pending.memory, record);
-      });
-    }
+    const VariableRecord& variable = metadata_.variables.at(pending.variable);
+    const BlockRecord& record = variable.blocks[pending.index];
     // ADIOS2 accepts blocks that exceed the shape. Blocks without a start have a shape of their
     // own.
     Geometry& geometry = geometries.emplace_back(
@@ -219,6 +254,11 @@ void StepWriter::PutVersion() {
     arrays.push_back(pending.memory.Describe(pending.variable.c_str(), geometry.dtype.c_str()));
     blocks.push_back({geometry.start.data(), geometry.global_shape.data()});
   }
+  return PutArrays(std::move(arrays), std::move(blocks));
+}
+
+rostrum_status StepWriter::PutArrays(std::vector<rostrum_array> arrays,
+                                     std::vector<rostrum_block> blocks) {
   metadata_.is_column_major = connection_.is_column_major();
   const std::string encoding = EncodeMetadata(metadata_);
   const MemoryBox encoding_memory =
@@ -235,16 +275,13 @@ void StepWriter::PutVersion() {
   const std::string name =
       connection_.stream() + "/" + std::to_string(connection_.communicator().Rank());
   if (!is_asynchronous_) {
-    connection_.CheckStatus(
-        rostrum_put(client, name.c_str(), &payload, &options, connection_.timeout(), nullptr));
-    return;
+    return rostrum_put(client, name.c_str(), &payload, &options, connection_.timeout(), nullptr);
   }
-  // One step is in flight, and no step follows a failed one.
-  connection_.CheckStatus(rostrum_flush_puts(client, ROSTRUM_NO_TIMEOUT));
   rostrum_future* future = nullptr;
-  connection_.CheckStatus(
-      rostrum_put_async(client, name.c_str(), &payload, &options, connection_.timeout(), &future));
+  const rostrum_status status =
+      rostrum_put_async(client, name.c_str(), &payload, &options, connection_.timeout(), &future);
   rostrum_free_future(future);
+  return status;
 }
 
 // No rank returns before all have put, so none can fill the space with incomplete steps.

@@ -48,6 +48,10 @@ class StepWriter {
   void CopyBlock(PendingBlock& block);
   void UpdateShapes();
   void PutVersion();
+  rostrum_status PutSeparateBlocks();
+  rostrum_status PutPackedBlocks();
+  // Adds the metadata. `blocks` has one element for each of the `arrays`.
+  rostrum_status PutArrays(std::vector<rostrum_array> arrays, std::vector<rostrum_block> blocks);
   // Collective. Either every rank has put its version, or every rank throws.
   void PutStep();
   // `calls` has the WriterCall of each rank.

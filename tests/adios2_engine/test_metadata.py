@@ -1,8 +1,11 @@
 """Shapes, attributes, variables and step numbers behave as with BP5."""
 
+import numpy as np
 import pytest
 from installations import PROGRAM_DIRECTORY
-from snippets import WRITER
+from snippets import READER, WRITER
+
+import rostrum
 
 pytestmark = pytest.mark.environments("2.12-openmpi")
 
@@ -82,6 +85,21 @@ class MissingAttributeError(Exception):
 def test_append_continues_the_attributes_of_a_consumed_step(workspace):
     if (names := read_attributes_after_append(workspace, True)) != [["scale", "unit"]]:
         raise MissingAttributeError(names)
+
+
+def test_step_of_release_0_4_is_read_and_continued(workspace):
+    # Format 1: row-major, the global float64 array T with one block, and the string attribute unit.
+    variable = b"\1T" + bytes([10, 2, 1, 1, 1, 1, 0, 1, 1, 0, 0, 0])
+    attribute = b"\4unit" + bytes([14, 1, 1]) + b"\2mm"
+    metadata = np.frombuffer(b"\1\0\1" + variable + b"\1" + attribute, np.uint8)
+    client, stream = workspace.cluster.connect(), workspace.get_stream("field.bp")
+    client.create_stream(stream, until_consumed=["adios2"])
+    arrays = {"T": rostrum.Block(np.array([7.0]), 0, 1), ".adios2": metadata}
+    client.put(f"{stream}/0", arrays, step=0, run=client.begin_run(stream, 1).id)
+    workspace.run_python(WRITER, values=[8], mode="Append")
+    assert workspace.run_python(READER, ReaderGroup="") == [[0, 7], [1, 8]]
+    workspace.run_python(ATTRIBUTE_READER, step_count=1)
+    assert workspace.run_python(ATTRIBUTE_READER, step_count=1) == [["unit"]]
 
 
 def test_closed_reader_leaves_no_variable(workspace):
