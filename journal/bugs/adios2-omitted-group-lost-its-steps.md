@@ -7,8 +7,8 @@ the backlog of `archive`.
 
 **Cause:** The engine updated the stream with `force`.
 
-**Fix:** `Open` waits for an omitted group as `Write` does for all, and otherwise fails with the
-command that removes the group. No update has `force`.
+**Fix:** `Open` fails if an omitted group has unread steps, and names the command that removes it. No
+update has `force`. The group `recovery-hold`, which a restarted writer removed in the same way, stays.
 
 **Cost:** Such an `Open` can fail now.
 

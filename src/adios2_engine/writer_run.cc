@@ -14,6 +14,9 @@ namespace {
 
 using GroupSet = std::set<std::string>;
 
+// `rostrum recover` adds this group, and only the operator may remove it.
+constexpr const char* kRecoveryHoldGroup = "recovery-hold";
+
 GroupSet ParseGroups(std::string text) {
   std::replace(text.begin(), text.end(), ',', ' ');
   std::istringstream input(text);
@@ -40,6 +43,16 @@ void SetGroups(const StreamConnection& connection, const GroupSet& groups) {
       connection.client(), connection.stream().c_str(), &options, connection.timeout()));
 }
 
+std::string DescribeUnreadSteps(const std::string& stream, const std::string& group, bool appends) {
+  const std::string problem = "reader group \"" + group + "\" has not read all steps";
+  if (appends) {
+    return problem + ", and ReaderGroups omits it; list it, or discard its unread steps with " +
+           "`rostrum stream update " + stream + " --remove-group " + group + " --force`";
+  }
+  return problem + " within OpenTimeoutSecs, and Mode::Write would discard them; use " +
+         "Mode::Append, or discard them with `rostrum stream delete " + stream + "`";
+}
+
 void WaitUntilConsumed(const StreamConnection& connection, const GroupSet& groups, bool appends,
                        const Deadline& deadline) {
   const std::string& stream = connection.stream();
@@ -51,15 +64,7 @@ void WaitUntilConsumed(const StreamConnection& connection, const GroupSet& group
                                                connection.timeout(), &version_count));
       return version_count == 0;
     });
-    if (is_consumed) continue;
-    connection.ThrowError(
-        "reader group \"" + group + "\" has not read all steps within OpenTimeoutSecs, and " +
-        (appends ? "ReaderGroups omits it; list it, or discard its unread steps with `rostrum "
-                   "stream update " +
-                       stream + " --remove-group " + group + " --force`"
-                 : "Mode::Write would discard them; use Mode::Append, or discard them with "
-                   "`rostrum stream delete " +
-                       stream + "`"));
+    if (!is_consumed) connection.ThrowError(DescribeUnreadSteps(stream, group, appends));
   }
 }
 
@@ -88,14 +93,16 @@ int64_t ChooseAppendStep(int64_t append_after_steps, int64_t step_count) {
 }  // namespace
 
 WriterRun BeginWriterRun(const StreamConnection& connection, bool appends) {
-  const Deadline deadline(connection.open_timeout());
+  // A group that an appending writer omits is unlikely to have a reader to wait for.
+  const Deadline deadline(appends ? 0 : connection.open_timeout());
   const int64_t append_after_steps =
       connection.parameters().GetInteger("AppendAfterSteps").value_or(-1);
   const std::optional<std::string> group_list = connection.parameters().GetText("ReaderGroups");
   const UniqueHandle<rostrum_stream_info> info = connection.FindStream();
   const GroupSet old_groups = info ? ListGroups(*info->options) : GroupSet();
-  const GroupSet new_groups =
+  GroupSet new_groups =
       info && !group_list ? old_groups : ParseGroups(group_list.value_or(kDefaultReaderGroup));
+  if (old_groups.count(kRecoveryHoldGroup) != 0) new_groups.insert(kRecoveryHoldGroup);
   if (!info) SetGroups(connection, new_groups);
 
   GroupSet affected_groups;  // They would lose their unread steps.

@@ -12,7 +12,7 @@ struct WriterRun {
 
 // Declares or reopens the stream, fences the earlier writer, and retires the steps that the run
 // replaces: all of them, unless `appends` is true. Only AppendAfterSteps retires unread steps; in
-// any other case, it waits up to OpenTimeoutSecs for their readers, and then throws.
+// any other case, it throws, and without `appends`, first waits up to OpenTimeoutSecs.
 WriterRun BeginWriterRun(const StreamConnection& connection, bool appends);
 // Closes the stream, unless another writer has opened it since.
 void EndWriterRun(const StreamConnection& connection, const WriterRun& run);

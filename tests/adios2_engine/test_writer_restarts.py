@@ -51,7 +51,7 @@ def test_append_continues_after_steps_that_were_consumed_out_of_order(workspace,
 def test_append_removes_a_group_only_once_that_has_read_all_steps(workspace):
     workspace.run_python(WRITER, values=[0, 1], ReaderGroups="analysis,archive")
     workspace.run_python(READER, ReaderGroup="analysis")
-    options = {"mode": "Append", "values": [2], "ReaderGroups": "analysis", "OpenTimeoutSecs": 0}
+    options = {"mode": "Append", "values": [2], "ReaderGroups": "analysis"}
     error = workspace.start_python(WRITER, **options).wait_for_failure()
     assert "--remove-group archive --force" in error
     assert workspace.run_python(READER, ReaderGroup="archive") == [[0, 0], [1, 1]]
@@ -59,6 +59,15 @@ def test_append_removes_a_group_only_once_that_has_read_all_steps(workspace):
     workspace.run_python(WRITER, **options)
     assert workspace.run_python(READER, ReaderGroup="analysis") == [[2, 2]]
     workspace.cluster.wait_until(lambda: list_live_steps(workspace) == [])
+
+
+def test_append_keeps_the_hold_of_a_recovery(workspace):
+    workspace.run_python(WRITER, values=[0], ReaderGroups="adios2")
+    client, stream = workspace.cluster.connect(), workspace.get_stream("field.bp")
+    client.update_stream(stream, add_groups=["recovery-hold"])
+    workspace.run_python(WRITER, values=[1], mode="Append", ReaderGroups="adios2")
+    assert workspace.run_python(READER) == [[0, 0], [1, 1]]
+    assert list_live_steps(workspace) == [0, 1]
 
 
 def test_write_fails_on_unread_steps_and_leaves_their_writer_running(workspace):

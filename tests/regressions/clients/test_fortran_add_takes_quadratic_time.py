@@ -5,7 +5,7 @@ import numpy as np
 from client_programs import compile_native_program
 from harness import make_environment, run_program
 
-# With a copy of all entries at each call, the program needs minutes of CPU time, and exceeds its limit.
+# With a copy of all entries at each call, the program would need minutes of CPU time.
 PROGRAM = """
 program add_blocks
   use, intrinsic :: iso_fortran_env
