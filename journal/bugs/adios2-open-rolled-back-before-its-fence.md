@@ -12,4 +12,4 @@ earlier steps were gone.
 **Cost:** An `Open` that discards steps uses two run ids.
 
 **Test:** `tests/adios2_engine/test_writer_restarts.py`,
-`test_writer_is_fenced_before_its_steps_are_discarded`.
+`test_write_fails_on_unread_steps_and_leaves_their_writer_running`.
