@@ -17,7 +17,8 @@ and `add_copy` stores by value.
 `particles%y`, gfortran 12 gives a `target`, plain or `class(*)` argument consecutive elements, so `put` stores the wrong
 ones. Three forms received the right ones, at -O0, -Os and -O2, and none fits. `pointer` refuses arrays without `target`. `bind(c)` needs Fortran
 2018, and cannot be type-bound. `contiguous` would copy every section, such as the interior of a field with ghost cells, into a temporary that some
-compilers put on the stack. `test_fortran_put_of_a_pointer_to_components.py` is an expected failure.
+compilers put on the stack. The descriptor that `put` receives does have the element's size as its span, but a procedure cannot read
+that of an assumed-shape argument, and passing the argument on resets it. `test_fortran_put_of_a_pointer_to_components.py` is an expected failure.
 
 **Handles.** Assignment copied a raw pointer, and the allocator reused its address. Finalizers and
 reference counts miss array constructors and `allocate(source=)`, so handles are ids that are never
