@@ -12,6 +12,8 @@ namespace rostrum::adios2_engine {
 
 struct IndexedBlock : BlockRecord {
   int writer_rank = 0;
+  uint64_t array_index =
+      0;  // Among the step's arrays with the variable's name, unless it is packed.
   // In the reader's order. ADIOS2 keeps pointers to these.
   adios2::Dims reader_start;
   adios2::Dims reader_count;
@@ -40,6 +42,8 @@ struct StepIndex {
   std::map<std::string, AttributeRecord> attributes;
 };
 
+// The latest change of an attribute counts, and within one step, that of the highest rank.
+std::map<std::string, AttributeRecord> MergeAttributes(const std::vector<RankMetadata>& ranks);
 // Throws std::runtime_error if two ranks have defined a variable differently.
 StepIndex BuildStepIndex(std::vector<RankMetadata> ranks, bool is_reader_column_major);
 

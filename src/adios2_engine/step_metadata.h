@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "rostrum/c.h"
+
 namespace rostrum::adios2_engine {
 
 // The name of the byte array that has the encoded RankMetadata.
@@ -20,13 +22,15 @@ struct BlockRecord {
   std::string value;  // Of a variable that is no array.
   std::string min;    // These two are empty without statistics.
   std::string max;
+  bool is_packed = false;  // See packed_blocks.h. Never in format 1.
+  size_t packed_offset = 0;
 };
 
 struct VariableRecord {
   adios2::DataType type = adios2::DataType::None;
   adios2::ShapeID kind = adios2::ShapeID::Unknown;
   adios2::Dims shape;
-  std::vector<BlockRecord> blocks;  // In the order of the version's arrays with this name.
+  std::vector<BlockRecord> blocks;  // The version's arrays with this name have this order.
 
   bool IsValue() const {
     return kind == adios2::ShapeID::GlobalValue || kind == adios2::ShapeID::LocalValue;
@@ -37,8 +41,9 @@ struct AttributeRecord {
   adios2::DataType type = adios2::DataType::None;
   bool is_single_value = false;
   std::vector<std::string> elements;
+  uint64_t change_step = 0;  // In which its rank defined or last modified it. 0 in format 1.
 
-  bool operator==(const AttributeRecord& other) const {
+  bool HasSameValue(const AttributeRecord& other) const {
     return type == other.type && is_single_value == other.is_single_value &&
            elements == other.elements;
   }
@@ -53,5 +58,7 @@ struct RankMetadata {
 std::string EncodeMetadata(const RankMetadata& metadata);
 // Decodes a concatenation of encodings. Throws std::runtime_error if `bytes` is none.
 std::vector<RankMetadata> DecodeMetadata(std::string_view bytes);
+// Reads the encodings of all ranks, with the errors of rostrum_read_step.
+rostrum_status ReadMetadata(rostrum_step* step, double timeout, std::string& bytes);
 
 }  // namespace rostrum::adios2_engine

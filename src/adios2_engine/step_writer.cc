@@ -6,14 +6,19 @@
 #include <limits>
 
 #include "adios2_engine/element_types.h"
+#include "adios2_engine/packed_blocks.h"
 
 namespace rostrum::adios2_engine {
 namespace {
 
 using adios2::core::VariableBase;
 
-// BP5 copies smaller deferred blocks at once, so programs that reuse their memory too early work.
+// Programs that reuse their memory too early work wherever the engine that they were written for
+// copies a deferred block at once: BP5 below this size or with a memory selection, and the others
+// always.
 constexpr size_t kMinBorrowedBytes = 4 << 20;
+// Fewer blocks fit in an object unless each description has over 4 KiB.
+constexpr size_t kMinPackedBlockCount = 1024;
 
 // EndStep and Close begin with an exchange of these, so ranks in different calls notice that.
 enum WriterCall : char { kEndsStep, kClosesInStep, kClosesBetweenSteps, kClosesWithAttributes };
@@ -41,33 +46,23 @@ void ComputeMinMax(const MemoryBox& memory, BlockRecord& block) {
   block.max = EncodeElement(*std::max_element(maxima.begin(), maxima.end()));
 }
 
-AttributeRecord DescribeAttribute(const adios2::core::AttributeBase& base) {
-  AttributeRecord record{base.type, base.is_single_value};
-  VisitType(base.type, [&](auto type) {
-    const auto& attribute = static_cast<const adios2::core::Attribute<decltype(type)>&>(base);
-    if (base.is_single_value) {
-      record.elements.push_back(EncodeElement(attribute.value));
-    } else {
-      for (const auto& element : attribute.elements)
-        record.elements.push_back(EncodeElement(element));
-    }
-  });
-  return record;
-}
-
 }  // namespace
 
 StepWriter::StepWriter(adios2::core::Engine& engine, const std::string& file_name,
-                       adios2::Mode mode)
+                       adios2::Mode mode, EngineType type)
     : engine_(engine),
+      type_(type),
       connection_(*engine.io, file_name, GetCommunicator(engine)),
       has_statistics_(connection_.parameters().GetInteger("StatsLevel") != 0),
       is_asynchronous_(connection_.parameters().GetFlag("AsyncWrite").value_or(false)) {
   if (mode != adios2::Mode::Write && mode != adios2::Mode::Append) {
     connection_.ThrowError("the mode must be Write, Append or Read");
   }
-  run_ = DecodeElement<WriterRun>(connection_.RunOnRoot(
-      [&] { return EncodeElement(BeginWriterRun(connection_, mode == adios2::Mode::Append)); }));
+  run_ = DecodeElement<WriterRun>(connection_.RunOnRoot([&] {
+    const WriterRun run = BeginWriterRun(connection_, mode == adios2::Mode::Append);
+    if (run.first_step > 0) attributes_.InheritFromStep(run.first_step - 1);
+    return EncodeElement(run);
+  }));
   step_ = next_step_ = run_.first_step;
 }
 
@@ -117,7 +112,9 @@ void StepWriter::Put(VariableBase& variable, const void* data, bool is_deferred)
                         ConvertOrder(variable.memory_count, is_column_major));
   const size_t index = AddBlock(variable).blocks.size() - 1;
   blocks_.push_back({variable.name, index, memory, true});
-  if (!is_deferred || memory.CountBytes() < kMinBorrowedBytes) CopyBlock(blocks_.back());
+  const bool may_borrow = is_deferred && type_ == EngineType::kRostrum &&
+                          variable.memory_count.empty() && memory.CountBytes() >= kMinBorrowedBytes;
+  if (!may_borrow) CopyBlock(blocks_.back());
 }
 
 size_t StepWriter::PrepareSpan(VariableBase& variable) {
@@ -161,10 +158,7 @@ MemoryBox StepWriter::AllocateBuffer(size_t element_size, const adios2::Dims& co
 
 void StepWriter::CopyBlock(PendingBlock& block) {
   const MemoryBox copy = AllocateBuffer(block.memory.element_size, block.memory.count);
-  char* destination = copy.data;
-  block.memory.VisitRows([&](const char* row, size_t length) {
-    destination = std::copy_n(row, length * copy.element_size, destination);
-  });
+  block.memory.CopyTo(copy.data);
   block.memory = copy;
   block.is_borrowed = false;
 }
@@ -175,21 +169,17 @@ void StepWriter::PerformPuts() {
   }
 }
 
-// Every step has all attributes, because a reader may start at any step.
-void StepWriter::CollectAttributes() {
-  RankMetadata own;
-  for (const auto& [name, attribute] : engine_.io->GetAttributes()) {
-    own.attributes[name] = DescribeAttribute(*attribute);
-  }
-  const std::string encoding = connection_.RunOnRoot([&] { return EncodeMetadata(own); });
-  if (connection_.communicator().Rank() != 0) {
-    const std::vector<RankMetadata> root = DecodeMetadata(encoding);
-    for (const auto& [name, record] : root.front().attributes) {
-      const auto entry = own.attributes.find(name);
-      if (entry != own.attributes.end() && entry->second == record) own.attributes.erase(entry);
+// As in ADIOS2's engines, a global array has the shape that it has at the end of the step.
+void StepWriter::UpdateShapes() {
+  const adios2::core::IO::VariableMap& variables = engine_.io->GetVariables();
+  for (auto& [name, record] : metadata_.variables) {
+    const auto entry = variables.find(name);
+    if (entry == variables.end() || record.kind != adios2::ShapeID::GlobalArray) continue;
+    const VariableBase& variable = *entry->second;
+    if (variable.kind == record.kind && variable.shape.size() == record.shape.size()) {
+      record.shape = ConvertOrder(variable.shape, connection_.is_column_major());
     }
   }
-  metadata_.attributes = std::move(own.attributes);
 }
 
 void StepWriter::PutVersion() {
@@ -198,6 +188,47 @@ void StepWriter::PutVersion() {
     connection_.ThrowError("the engine does not support derived variables");
   }
 #endif
+  for (const PendingBlock& pending : blocks_) {
+    VariableRecord& variable = metadata_.variables.at(pending.variable);
+    if (!has_statistics_ || !adios2::TypeHasMinMax(variable.type)) continue;
+    VisitType(variable.type, [&](auto type) {
+      using T = decltype(type);
+      if constexpr (std::is_arithmetic_v<T>) {
+        ComputeMinMax<T>(pending.memory, variable.blocks[pending.index]);
+      }
+    });
+  }
+  // One step is in flight, and no step follows a failed one.
+  if (is_asynchronous_) {
+    connection_.CheckStatus(rostrum_flush_puts(connection_.client(), ROSTRUM_NO_TIMEOUT));
+  }
+  // Only the library knows the size of the descriptions. A put that it refuses for another reason
+  // fails again.
+  rostrum_status status = PutSeparateBlocks();
+  if (status == ROSTRUM_INVALID_ARGUMENT && blocks_.size() >= kMinPackedBlockCount) {
+    status = PutPackedBlocks();
+  }
+  connection_.CheckStatus(status);
+}
+
+rostrum_status StepWriter::PutPackedBlocks() {
+  size_t byte_count = 0;
+  for (const PendingBlock& pending : blocks_) byte_count += pending.memory.CountBytes();
+  const MemoryBox memory = AllocateBuffer(1, {byte_count});
+  size_t offset = 0;
+  for (const PendingBlock& pending : blocks_) {
+    BlockRecord& record = metadata_.variables.at(pending.variable).blocks[pending.index];
+    record.is_packed = true;
+    record.packed_offset = offset;
+    pending.memory.CopyTo(memory.data + offset);
+    offset += pending.memory.CountBytes();
+  }
+  const std::string name = GetPackedArrayName(connection_.communicator().Rank());
+  const uint64_t start = 0;
+  return PutArrays({memory.Describe(name.c_str(), "|u1")}, {{&start, memory.count.data()}});
+}
+
+rostrum_status StepWriter::PutSeparateBlocks() {
   struct Geometry {
     std::string dtype;
     adios2::Dims start;
@@ -207,14 +238,8 @@ void StepWriter::PutVersion() {
   std::vector<rostrum_array> arrays;
   std::vector<rostrum_block> blocks;
   for (const PendingBlock& pending : blocks_) {
-    VariableRecord& variable = metadata_.variables.at(pending.variable);
-    BlockRecord& record = variable.blocks[pending.index];
-    if (has_statistics_ && adios2::TypeHasMinMax(variable.type)) {
-      VisitType(variable.type, [&](auto type) {
-        using T = decltype(type);
-        if constexpr (std::is_arithmetic_v<T>) ComputeMinMax<T>(pending.memory, record);
-      });
-    }
+    const VariableRecord& variable = metadata_.variables.at(pending.variable);
+    const BlockRecord& record = variable.blocks[pending.index];
     // ADIOS2 accepts blocks that exceed the shape. Blocks without a start have a shape of their
     // own.
     Geometry& geometry = geometries.emplace_back(
@@ -229,6 +254,11 @@ void StepWriter::PutVersion() {
     arrays.push_back(pending.memory.Describe(pending.variable.c_str(), geometry.dtype.c_str()));
     blocks.push_back({geometry.start.data(), geometry.global_shape.data()});
   }
+  return PutArrays(std::move(arrays), std::move(blocks));
+}
+
+rostrum_status StepWriter::PutArrays(std::vector<rostrum_array> arrays,
+                                     std::vector<rostrum_block> blocks) {
   metadata_.is_column_major = connection_.is_column_major();
   const std::string encoding = EncodeMetadata(metadata_);
   const MemoryBox encoding_memory =
@@ -245,23 +275,21 @@ void StepWriter::PutVersion() {
   const std::string name =
       connection_.stream() + "/" + std::to_string(connection_.communicator().Rank());
   if (!is_asynchronous_) {
-    connection_.CheckStatus(
-        rostrum_put(client, name.c_str(), &payload, &options, connection_.timeout(), nullptr));
-    return;
+    return rostrum_put(client, name.c_str(), &payload, &options, connection_.timeout(), nullptr);
   }
-  // One step is in flight, and no step follows a failed one.
-  connection_.CheckStatus(rostrum_flush_puts(client, ROSTRUM_NO_TIMEOUT));
   rostrum_future* future = nullptr;
-  connection_.CheckStatus(
-      rostrum_put_async(client, name.c_str(), &payload, &options, connection_.timeout(), &future));
+  const rostrum_status status =
+      rostrum_put_async(client, name.c_str(), &payload, &options, connection_.timeout(), &future);
   rostrum_free_future(future);
+  return status;
 }
 
 // No rank returns before all have put, so none can fill the space with incomplete steps.
 void StepWriter::PutStep() {
   engine_.is_in_step = false;
   has_failed_ = true;
-  CollectAttributes();
+  UpdateShapes();
+  metadata_.attributes = attributes_.Collect(*engine_.io, next_step_);
   connection_.RunOnAllRanks([&] { PutVersion(); });
   has_failed_ = false;
   ++next_step_;
@@ -282,8 +310,8 @@ void StepWriter::CheckAllRanksJoinStep(const std::string& calls) {
   }
   engine_.is_in_step = false;
   has_failed_ = true;
-  connection_.ThrowError("rank " + std::to_string(idle_rank) + " has called Close instead of step " +
-                         std::to_string(next_step_));
+  connection_.ThrowError("rank " + std::to_string(idle_rank) +
+                         " has called Close instead of step " + std::to_string(next_step_));
 }
 
 void StepWriter::EndStep() {
