@@ -42,11 +42,6 @@ Sequence MakeSequence(const VersionInfo& input, std::string_view group) {
   return {{.id = hash | 1, .origin = input.origin}, input.version};
 }
 
-// True if the node has discarded its delivery of the event with this `number`.
-bool IsTakenBack(const NackList::Nack& nack, std::string_view name, uint64_t number) {
-  return name == nack.name && number > 0 && number <= nack.reply.event_count;
-}
-
 bool IsTransient(const Status& status) {
   return status.code() == ErrorCode::kUnavailable || status.code() == ErrorCode::kBackpressure ||
          status.code() == ErrorCode::kOutcomeUnknown;
@@ -55,42 +50,40 @@ bool IsTransient(const Status& status) {
 }  // namespace
 
 EventStream::EventStream(std::shared_ptr<Session> session, session::SubscribeRequest request,
-                         PositionTable positions, bool copy, std::shared_ptr<NackList> nacks)
+                         bool copy, HeldEventTable& table, std::mutex& table_mutex)
     : session_(std::move(session)),
       copy_(copy),
-      nacks_(std::move(nacks)),
-      request_(std::move(request)),
-      positions_(std::move(positions)) {
+      table_(table),
+      table_mutex_(table_mutex),
+      request_(std::move(request)) {
   request_.subscription = SubscriptionId{GenerateRandomId()};
   request_.host = GetHostName();
   request_.process_id = getpid();
-  nacks_->set_subscription(request_.subscription);
+  CallTable(&HeldEventTable::DiscardBufferedEvents);  // Those of a previous stream.
 }
 
 Status EventStream::Subscribe(CallContext& call) {
   while (true) {
     Result<std::shared_ptr<Connection>> connection = session_->connections->GetConnection(call);
     ROSTRUM_RETURN_IF_ERROR(connection);
-    if (is_subscribed_ && *connection == connection_) return {};
-    Unsubscribe(/*returned_event_count=*/0);
-    ApplyNacks();
-    pending_nacks_.clear();
-    returned_event_count_ = received_event_count_ = 0;
-    for (BufferedEvent& buffered : events_) buffered.number = 0;
+    if (is_subscribed_ && *connection == connection_ &&
+        !CallTable(&HeldEventTable::NeedsResumption)) {
+      return {};
+    }
+    Unsubscribe(/*will_resume=*/true);
     connection_ = std::move(*connection);
     if (!request_.group.empty()) connection_->StartHeartbeats();
     if (!copy_) arrivals_.emplace(connection_, *session_->workers);
 
     CallContext subscribe_call = ExtendForRecovery(call);
     request_.timeout = subscribe_call.GetRemainingTime();
-    // A nack, or a return of buffered events, has lowered the position.
-    std::erase_if(in_flight_events_, [this](const InFlightEvent& event) {
-      return event.version > positions_.GetPosition(event.name);
-    });
     session::SubscribeRequest request = request_;
-    request.in_flight_events = in_flight_events_;
-    const auto reply =
-        SendSubscription(connection_, std::move(request), positions_, subscribe_call);
+    request.report = CallTable(&HeldEventTable::BeginResumption);
+    HeldEventTable::PageCursor cursor;
+    const auto read_page = [&] {
+      return CallTable(&HeldEventTable::ReadPage, cursor, Clock::now());
+    };
+    const auto reply = SendSubscription(connection_, std::move(request), read_page, subscribe_call);
     ++request_.attempt;
     if (IsConnectionFailure(reply.status(), *connection_)) continue;
     if (reply.code() == ErrorCode::kOutcomeUnknown) {
@@ -98,33 +91,37 @@ Status EventStream::Subscribe(CallContext& call) {
     }
     ROSTRUM_RETURN_IF_ERROR(reply);
     if (request_.start != StartPosition::kEarliest) {
-      for (const auto& [name, position] : reply->message.positions)
-        positions_.SetPosition(name, position);
+      CallTable(&HeldEventTable::SetStartPositions, reply->message.positions);
     }
     if (request_.start_epoch == Epoch{}) request_.start_epoch = reply->message.start_epoch;
     request_.has_started_at_latest |= request_.start == StartPosition::kLatest;
     request_.start = StartPosition::kEarliest;
     request_.rollback_positions = reply->message.rollback_positions;
-    if (ApplyNacks()) continue;  // They may have reached the node before the subscription did.
     is_subscribed_ = true;
     return {};
   }
 }
 
-bool EventStream::ApplyNacks() {
-  std::vector<NackList::Nack> nacks = nacks_->TakeNacks();
-  for (NackList::Nack& nack : nacks) {
-    positions_.SetPosition(nack.name,
-                           std::min(positions_.GetPosition(nack.name), nack.version - 1));
-    if (nack.reply.attempt + 1 != request_.attempt) continue;
-    std::erase_if(events_, [&](const BufferedEvent& buffered) {
-      if (!IsTakenBack(nack, buffered.event.name, buffered.number)) return false;
-      if (buffered.load) load_sources_.extract(buffered.source_node);
-      return true;
-    });
-    if (nack.reply.event_count > received_event_count_) pending_nacks_.push_back(std::move(nack));
+void EventStream::RemoveDiscardedEvents() {
+  std::vector<DeliveryId> ids;
+  {
+    const std::lock_guard lock(table_mutex_);
+    if (std::exchange(discard_count_, table_.discard_count()) == table_.discard_count()) return;
+    for (const BufferedEvent& buffered : events_) {
+      if (!table_.IsBuffered(buffered.id)) ids.push_back(buffered.id);
+    }
   }
-  return !nacks.empty();
+  std::erase_if(events_, [&](const BufferedEvent& buffered) {
+    if (!std::ranges::binary_search(ids, buffered.id)) return false;
+    if (buffered.load) load_sources_.extract(buffered.source_node);
+    return true;
+  });
+}
+
+void EventStream::SendReport() {
+  if (!is_subscribed_) return;  // The resumption has a report.
+  connection_->Send(session::ReportDeliveriesNotice{request_.subscription,
+                                                    CallTable(&HeldEventTable::TakeReport)});
 }
 
 Result<bool> EventStream::IsAcknowledgedByGroup(const Event& event, CallContext& call) {
@@ -139,19 +136,20 @@ Result<bool> EventStream::IsAcknowledgedByGroup(const Event& event, CallContext&
   return reply->message;
 }
 
-void EventStream::Unsubscribe(uint64_t returned_event_count) {
+void EventStream::Unsubscribe(bool will_resume) {
   // The positions do not cover the reply to an abandoned poll, so its events are sent again.
   poll_.reset();
   is_subscribed_ = false;
   if (connection_) {
-    connection_->Send(session::UnsubscribeNotice{request_.subscription, returned_event_count});
+    connection_->Send(session::UnsubscribeNotice{
+        request_.subscription, CallTable(&HeldEventTable::TakeReport), will_resume});
   }
 }
 
 Result<std::optional<Event>> EventStream::Poll(CallContext& call) {
   uint32_t failure_count = 0;
   while (!HasEnded()) {
-    ApplyNacks();
+    RemoveDiscardedEvents();
     Status status = events_.empty() && rollbacks_.empty() ? ReceiveEvents(call) : Status();
     if (events_.empty() && !rollbacks_.empty()) return std::optional(TakeRollbackEvent());
     Result<std::optional<Event>> event = TakeLoadedEvent(call);
@@ -165,31 +163,25 @@ Result<std::optional<Event>> EventStream::Poll(CallContext& call) {
 }
 
 void EventStream::ReturnBufferedEvents() {
-  ApplyNacks();
-  const auto is_returnable = [](const BufferedEvent& buffered) {
-    return buffered.number > 0 && !buffered.load && buffered.attempt_count == 0;
-  };
-  // The reply to an outstanding poll could have later events of the same names.
-  if (!is_subscribed_ || poll_ || has_received_all_ || events_.empty() ||
-      !std::ranges::all_of(events_, is_returnable)) {
-    return;
-  }
-  session::ReturnEventsNotice notice{request_.subscription};
+  // The reply to an outstanding poll would receive them again.
+  if (!is_subscribed_ || poll_ || events_.empty()) return;
+  if (cancelled_loads_.size() >= kMaxBufferedEventCount) cancelled_loads_.clear();
   for (const BufferedEvent& buffered : events_) {
-    notice.first_versions.try_emplace(buffered.event.name, buffered.event.version);
+    const Event& event = buffered.event;
+    if (buffered.attempt_count == 0 || cancelled_loads_.emplace(event.name, event.version).second) {
+      CallTable(&HeldEventTable::DiscardEvent, buffered.id);
+    }
   }
-  for (const auto& [name, version] : notice.first_versions) {
-    positions_.SetPosition(name, std::min(positions_.GetPosition(name), version - 1));
-  }
-  events_.clear();
-  connection_->Send(notice);
+  RemoveDiscardedEvents();
+  SendReport();
 }
 
 Status EventStream::ReceiveEvents(CallContext& call) {
   ROSTRUM_RETURN_IF_ERROR(Subscribe(call));
   if (!poll_) {
     const session::PollRequest request{request_.subscription,
-                                       std::min(call.GetRemainingTime(), kMaxPollTimeout)};
+                                       std::min(call.GetRemainingTime(), kMaxPollTimeout),
+                                       CallTable(&HeldEventTable::TakeReport)};
     auto poll = PendingReply<session::PollReply>::Start(connection_, request);
     ROSTRUM_RETURN_IF_ERROR(poll);
     poll_ = std::move(*poll);
@@ -219,40 +211,23 @@ Event EventStream::TakeRollbackEvent() {
   const RollbackEvent rollback = std::move(rollbacks_.front());
   rollbacks_.pop_front();
   request_.rollback_positions[rollback.stream] = rollback.revision;
+  CallTable(&HeldEventTable::RecordRollback, rollback);
   return {.kind = EventKind::kRollback,
           .name = rollback.stream,
           .step = rollback.step,
           .pattern = rollback.pattern};
 }
 
-void EventStream::RecordInFlightEvents(session::PollReply& reply) {
-  if (reply.in_flight_events) {
-    in_flight_events_ = std::move(*reply.in_flight_events);
-    return;
-  }
-  for (const session::EventReply& event : reply.events) {
-    in_flight_events_.push_back({event.name, event.version, event.epoch, event.delivery_count,
-                                 event.kind == EventKind::kLost});
-  }
-}
-
 void EventStream::BufferEvents(Received<session::PollReply> reply) {
-  if (request_.max_in_flight > 0) RecordInFlightEvents(reply.message);
-  ForgetPositions(reply.message.finished_positions, positions_);
-  finished_positions_.merge(reply.message.finished_positions);
+  DeliveryId id = CallTable(&HeldEventTable::ApplyReply, reply.message);
+  bool needs_download = false;
   has_received_all_ = reply.message.has_ended;
   request_.start_epoch = reply.message.start_epoch;
   request_.deleted_streams = std::move(reply.message.deleted_streams);
   rollbacks_.assign(reply.message.rollbacks.begin(), reply.message.rollbacks.end());
   for (session::EventReply& event : reply.message.events) {
-    const uint64_t number = ++received_event_count_;
-    const auto is_taken_back = [&](const NackList::Nack& nack) {
-      return IsTakenBack(nack, event.name, number);
-    };
-    if (std::ranges::any_of(pending_nacks_, is_taken_back)) continue;
-    positions_.SetPosition(event.name, event.last_version);
     BufferedEvent& buffered = events_.emplace_back();
-    buffered.number = number;
+    buffered.id = id++;
     buffered.event = {event.kind, std::move(event.name), event.version, event.last_version};
     buffered.event.step = event.step;
     buffered.event.epoch = ToInteger(event.epoch);
@@ -267,10 +242,12 @@ void EventStream::BufferEvents(Received<session::PollReply> reply) {
     if (remote != nullptr && !remote->nodes.empty()) {
       buffered.source_node = remote->nodes.front().GetId();
     }
+    needs_download |= remote != nullptr;
     if (arrivals_) location.known_checksums = arrivals_->TakeChecksums(location.message);
     buffered.location = std::move(location);
   }
-  pending_nacks_.clear();
+  RemoveDiscardedEvents();
+  if (needs_download && ReportsEachEvent()) SendReport();
 }
 
 // No other member can have the events that this one takes. One more hides a single silent holder.
@@ -310,7 +287,8 @@ Result<std::optional<Event>> EventStream::TakeLoadedEvent(CallContext& call) {
     if (buffered->has_retired_during_load) {
       const Result<bool> is_acknowledged = IsAcknowledgedByGroup(buffered->event, call);
       if (is_acknowledged.ok() && *is_acknowledged) {
-        events_.erase(buffered);
+        CallTable(&HeldEventTable::DiscardEvent, buffered->id);
+        RemoveDiscardedEvents();
         return TakeLoadedEvent(call);
       }
       if (!is_acknowledged.ok()) is_loaded = is_acknowledged;
@@ -321,12 +299,16 @@ Result<std::optional<Event>> EventStream::TakeLoadedEvent(CallContext& call) {
       if (!std::exchange(buffered->has_reported_error, true)) return is_loaded.status();
       repeated_error = is_loaded.status();
     } else if (*is_loaded) {
+      if (!CallTable(&HeldEventTable::MarkReturned, buffered->id, Clock::now())) {
+        RemoveDiscardedEvents();  // Another thread has nacked an earlier version.
+        return TakeLoadedEvent(call);
+      }
       std::optional<Event> event = std::move(buffered->event);
       if (event->kind == EventKind::kLost) {
         session_->read_versions.ForgetVersions(event->name, event->version, event->last_version);
       }
-      returned_event_count_ = std::max(returned_event_count_, buffered->number);
       events_.erase(buffered);
+      if (ReportsEachEvent()) SendReport();
       return event;
     }
     stalled_names.insert(buffered->event.name);

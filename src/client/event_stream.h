@@ -1,7 +1,9 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <set>
 #include <vector>
@@ -9,9 +11,8 @@
 #include "client/get/arrival_checksummer.h"
 #include "client/get/background_load.h"
 #include "client/get/object_source.h"
-#include "client/nack_list.h"
+#include "client/held_event_table.h"
 #include "client/session.h"
-#include "protocol/position_table.h"
 #include "rostrum/client.h"
 
 namespace rostrum::client {
@@ -21,12 +22,13 @@ namespace rostrum::client {
 // object does not arrive delays no other. Not thread-safe.
 class EventStream {
  public:
-  // `request` has the patterns, the group and the start.
-  EventStream(std::shared_ptr<Session> session, session::SubscribeRequest request,
-              PositionTable positions, bool copy, std::shared_ptr<NackList> nacks);
+  // `request` has the patterns, the group and the start. The stream continues after the events that
+  // `table` lists as returned. Its functions lock `table_mutex`, so that any thread can nack.
+  EventStream(std::shared_ptr<Session> session, session::SubscribeRequest request, bool copy,
+              HeldEventTable& table, std::mutex& table_mutex);
   EventStream(const EventStream&) = delete;
   EventStream& operator=(const EventStream&) = delete;
-  ~EventStream() { Unsubscribe(returned_event_count_); }
+  ~EventStream() { Unsubscribe(/*will_resume=*/false); }
 
   // Opens or resumes the subscription on the client's current connection, unless it is open there.
   Status Subscribe(CallContext& call);
@@ -34,15 +36,9 @@ class EventStream {
 
   bool HasEnded() const { return has_received_all_ && events_.empty(); }
   bool HasBufferedEvents() const { return !events_.empty(); }
-  // Gives a group member's buffered events back to the node, unless it is downloading one.
+  // Gives a group member's buffered events back to the node.
   void ReturnBufferedEvents();
-  // These resume the subscription after every event received, whether or not Poll has returned it.
   const session::SubscribeRequest& request() const { return request_; }
-  const PositionTable& positions() const { return positions_; }
-  // Returns the positions that the stream has forgotten since the last call.
-  session::SubscriptionPositions TakeFinishedPositions() {
-    return std::exchange(finished_positions_, {});
-  }
 
  private:
   struct BufferedEvent {
@@ -50,7 +46,7 @@ class EventStream {
     std::optional<ReceivedObject> location;  // Empty after a failed attempt to load the object.
     std::unique_ptr<BackgroundLoad> load;    // Takes over a location that may stall.
     NodeId source_node{};                    // The first of a remote `location`.
-    uint64_t number = 0;  // Its `received_event_count_`, or 0 if an earlier attempt sent it.
+    DeliveryId id = 0;
     ObjectId object_id{};
     uint32_t attempt_count = 0;
     TimePoint retry_time;
@@ -58,15 +54,24 @@ class EventStream {
     bool has_retired_during_load = false;
   };
 
-  void Unsubscribe(uint64_t returned_event_count);
-  // Discards what follows the rejected versions, so that a resumed subscription receives them too.
-  // Returns false if there were none.
-  bool ApplyNacks();
+  template <typename Function, typename... Arguments>
+  auto CallTable(Function function, Arguments&&... arguments) {
+    const std::lock_guard lock(table_mutex_);
+    return std::invoke(function, table_, std::forward<Arguments>(arguments)...);
+  }
+
+  void Unsubscribe(bool will_resume);
+  // These options depend on the moment at which Poll returns an event.
+  bool ReportsEachEvent() const {
+    return request_.ack_timeout > Duration::zero() || request_.max_deliveries > 0;
+  }
+  void SendReport();
+  // Removes the events that the table no longer lists as buffered.
+  void RemoveDiscardedEvents();
   // True if the group has acknowledged the version of `event`, which has retired.
   Result<bool> IsAcknowledgedByGroup(const Event& event, CallContext& call);
   Status ReceiveEvents(CallContext& call);
   Event TakeRollbackEvent();
-  void RecordInFlightEvents(session::PollReply& reply);
   void BufferEvents(Received<session::PollReply> reply);
   bool IsMemberBusyLoading() const;
   Status ReceiveBesideStalledEvents(CallContext& call);
@@ -80,23 +85,19 @@ class EventStream {
 
   const std::shared_ptr<Session> session_;
   const bool copy_;
-  const std::shared_ptr<NackList> nacks_;
+  HeldEventTable& table_;
+  std::mutex& table_mutex_;
+  uint64_t discard_count_ = 0;  // Of the table, at the last RemoveDiscardedEvents.
   session::SubscribeRequest request_;
-  PositionTable positions_;
-  session::SubscriptionPositions finished_positions_;
   std::shared_ptr<Connection> connection_;      // Where the latest SubscribeRequest was sent.
   std::optional<ArrivalChecksummer> arrivals_;  // For views on that connection.
-  // With `max_in_flight`: the received events that may still count, in order.
-  std::vector<InFlightEvent> in_flight_events_;
   bool is_subscribed_ = false;
-  // These two count from the latest SubscribeRequest.
-  uint64_t received_event_count_ = 0;
-  uint64_t returned_event_count_ = 0;
-  std::vector<NackList::Nack> pending_nacks_;  // They affect the reply to `poll_`.
   std::optional<PendingReply<session::PollReply>> poll_;
   TimePoint poll_deadline_;
   std::deque<BufferedEvent> events_;    // Those of one PollReply, and those of stalled names.
   std::multiset<NodeId> load_sources_;  // Of the events that have a `load`.
+  // The versions whose loads ReturnBufferedEvents has cancelled. A second time could starve them.
+  std::set<std::pair<std::string, Version>> cancelled_loads_;
   bool has_received_all_ = false;
   std::deque<RollbackEvent>
       rollbacks_;  // They follow `events_`, and precede all that is unreceived.

@@ -7,7 +7,7 @@
 #include "client/event_stream.h"
 #include "client/idle_timer.h"
 #include "client/pattern_check.h"
-#include "client/subscription_positions.h"
+#include "protocol/group_messages.h"
 #include "protocol/names.h"
 
 namespace rostrum {
@@ -65,7 +65,6 @@ class Subscription::Impl {
     ROSTRUM_RETURN_IF_ERROR(stream->Subscribe(call));
     const std::lock_guard lock(mutex_);
     request_ = stream->request();
-    positions_ = stream->positions();
     start_epoch_ = request_.start_epoch;
     state_->stream = std::move(stream);
     return {};
@@ -110,16 +109,23 @@ class Subscription::Impl {
     ROSTRUM_RETURN_IF_ERROR(MakeAck(event));
     std::unique_lock lock(mutex_);
     if (is_closed_) return {};
-    const std::shared_ptr<client::NackList> nacks = state_->nacks;
+    const std::optional<DeliveryId> id = table_.FindReturnedEvent(event);
+    if (!id) {
+      table_.RecordUntrackedNack(event);
+      return {};
+    }
+    if (*id <= inherited_id_) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "version {} of {:?} was received before this process was forked; only the "
+                       "process that polled an event can nack it",
+                       event.version, event.name);
+    }
+    session::NackRequest request{request_.subscription, table_.RecordNack(*id)};
     lock.unlock();
-    // This one takes effect if the subscription resumes on another node.
-    nacks->AddNack({event.name, event.version});
-    const Result<session::NackReply> reply =
-        client_->Call(session::NackRequest{nacks->subscription(), event.name, event.version,
-                                           event.delivery_count},
-                      call);
-    if (reply.ok() && reply->event_count > 0) nacks->AddNack({event.name, event.version, *reply});
-    return reply.status();
+    const Result<bool> is_accepted = client_->Call(std::move(request), call);
+    lock.lock();
+    if (is_accepted.ok() && *is_accepted) table_.ConfirmNack(*id);
+    return is_accepted.status();
   }
 
   void Close() {
@@ -135,7 +141,6 @@ class Subscription::Impl {
  private:
   struct ProcessState {
     std::unique_ptr<client::EventStream> stream;  // The polling thread takes it for the call.
-    const std::shared_ptr<client::NackList> nacks = std::make_shared<client::NackList>();
     std::optional<client::IdleTimer> idle_timer;  // Only the polling thread uses it.
     bool is_polling = false;
     std::condition_variable poll_finished;
@@ -155,9 +160,9 @@ class Subscription::Impl {
     std::ignore = client_->GetAsyncAcks().WaitForSubmittedAcks(call);
   }
 
-  std::unique_ptr<client::EventStream> CreateStream() const {
-    return std::make_unique<client::EventStream>(client_->GetSession(), request_, positions_,
-                                                 options_.copy, state_->nacks);
+  std::unique_ptr<client::EventStream> CreateStream() {
+    return std::make_unique<client::EventStream>(client_->GetSession(), request_, options_.copy,
+                                                 table_, mutex_);
   }
 
   Result<std::optional<Event>> PollExclusively(client::CallContext& call) {
@@ -177,7 +182,11 @@ class Subscription::Impl {
     stream = std::move(state_->stream);
     lock.unlock();
 
-    if (!stream) stream = CreateStream();
+    if (!stream) {
+      stream = CreateStream();
+      const std::lock_guard request_lock(mutex_);
+      request_.subscription = stream->request().subscription;
+    }
     Result<std::optional<Event>> result = stream->Poll(call);
     if (!options_.group.empty() && stream->HasBufferedEvents()) {
       if (!state_->idle_timer) {
@@ -193,15 +202,12 @@ class Subscription::Impl {
       event.space_id = client_->space_id();
       if (event.kind == EventKind::kRollback) {
         request_.rollback_positions = stream->request().rollback_positions;
-      } else {
-        positions_.SetPosition(event.name, event.last_version);
       }
     }
     if (request_.start_epoch < stream->request().start_epoch) {
       request_.start_epoch = stream->request().start_epoch;
       request_.deleted_streams = stream->request().deleted_streams;
     }
-    client::ForgetPositions(stream->TakeFinishedPositions(), positions_);
     if (stream->HasEnded()) has_ended_ = true;
     if (!is_closed_) state_->stream = std::move(stream);
     return result;
@@ -224,6 +230,7 @@ class Subscription::Impl {
   void DetachFromParent() {
     client::AbandonInherited(state_);
     state_ = std::make_unique<ProcessState>();
+    inherited_id_ = table_.last_id();
   }
 
   const std::shared_ptr<Client::Impl> client_;
@@ -236,7 +243,8 @@ class Subscription::Impl {
   std::mutex mutex_;
   // Starts after the events that Poll has returned. Only the polling thread modifies it.
   session::SubscribeRequest request_;
-  PositionTable positions_;  // Likewise.
+  client::HeldEventTable table_{/*is_group_member=*/!options_.group.empty()};
+  DeliveryId inherited_id_ = 0;  // The last event that a parent process has received.
   std::unique_ptr<ProcessState> state_ = std::make_unique<ProcessState>();
   client::ForkGuard fork_guard_{mutex_, {.in_child = [this] { DetachFromParent(); }}};
 };

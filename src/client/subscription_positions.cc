@@ -8,34 +8,27 @@ namespace rostrum::client {
 
 Result<Received<session::SubscribeReply>> SendSubscription(
     const std::shared_ptr<Connection>& connection, session::SubscribeRequest request,
-    const PositionTable& positions, CallContext& call) {
-  request.positions = positions.ReadPage("", session::kMaxPositionsPerPage);
-  request.has_more_positions = request.positions.size() == session::kMaxPositionsPerPage;
+    const std::function<session::AddPositionsRequest()>& read_page, CallContext& call) {
+  session::AddPositionsRequest page = read_page();
+  request.positions = std::move(page.positions);
+  request.has_more_positions = page.has_more_positions;
+  request.in_flight_events = std::move(page.in_flight_events);
+  request.skipped_positions = std::move(page.skipped_positions);
   auto reply = CallNode(connection, request, call);
-  for (session::AddPositionsRequest page{request.subscription, std::move(request.positions),
-                                         request.has_more_positions};
-       reply.ok() && page.has_more_positions;) {
-    page.positions =
-        positions.ReadPage(page.positions.rbegin()->first, session::kMaxPositionsPerPage);
-    page.has_more_positions = page.positions.size() == session::kMaxPositionsPerPage;
+  while (reply.ok() && page.has_more_positions) {
+    page = read_page();
+    page.subscription = request.subscription;
     CallContext page_call = call.WithDeadline(AddTimeout(Clock::now(), request.timeout));
     ROSTRUM_RETURN_IF_ERROR(CallNode(connection, page, page_call));
   }
   while (reply.ok() && reply->message.has_more_positions) {
-    auto page =
+    auto start_page =
         CallNode(connection, session::ReadStartPositionsRequest{request.subscription}, call);
-    ROSTRUM_RETURN_IF_ERROR(page);
-    reply->message.has_more_positions = !page->message.empty();
-    reply->message.positions.merge(page->message);
+    ROSTRUM_RETURN_IF_ERROR(start_page);
+    reply->message.has_more_positions = !start_page->message.empty();
+    reply->message.positions.merge(start_page->message);
   }
   return reply;
-}
-
-void ForgetPositions(const session::SubscriptionPositions& finished_positions,
-                     PositionTable& positions) {
-  for (const auto& [name, finished_position] : finished_positions) {
-    if (positions.GetPosition(name) <= finished_position) positions.SetPosition(name, 0);
-  }
 }
 
 }  // namespace rostrum::client

@@ -35,6 +35,7 @@ struct MemberState {
   Duration kept_time{};  // Since it first kept one of them.
   Duration oldest_held_age{};
   std::optional<Duration> last_poll_age;
+  bool has_ended = false;  // It takes no further event.
 };
 
 // A name whose undelivered versions, if it has any, could go to another member.
@@ -172,11 +173,15 @@ struct IsAcknowledgedRequest {
   Epoch call_epoch{};
 };
 
-// Returns those of `events` that the group has acknowledged, or that it no longer can.
+struct FinishedEvents {
+  std::vector<DeliveryId> finished_ids;  // The group has acknowledged these, or it no longer can.
+  std::vector<DeliveryId> retired_ids;   // These have retired without its acknowledgement.
+};
+
 struct FindFinishedEventsRequest {
   static constexpr MessageType kType{Plane::kConsensus, "FindFinishedEvents"};
   static constexpr size_t kMaxEventCount = 1024;
-  using Reply = std::vector<InFlightEvent>;
+  using Reply = FinishedEvents;
 
   RaftGroupId shard{};
   std::string group;
@@ -231,32 +236,22 @@ struct IsAcknowledgedRequest {
   Duration timeout{};
 };
 
-// The nack also takes back the name's later events among the first `event_count` that this attempt
-// of the subscription has delivered. The count is 0 if it had no effect.
-struct NackReply {
-  uint32_t attempt = 0;
-  uint64_t event_count = 0;
-};
-
-// Has the name's versions from `version` delivered again. Does nothing unless the subscription is
-// open on this connection and holds that version.
+// Succeeds with false if the subscription is not open on this connection.
 struct NackRequest {
   static constexpr MessageType kType{Plane::kSession, "session.Nack"};
-  using Reply = NackReply;
+  using Reply = bool;
 
   SubscriptionId subscription{};
-  std::string name;
-  Version version = 0;
-  uint32_t delivery_count = 0;  // Distinguishes the delivery from a later one.
+  DeliveryReport report;
   Duration timeout{};
 };
 
-// The client has discarded buffered events that no poll has returned, so that they can move.
-struct ReturnEventsNotice {
-  static constexpr MessageType kType{Plane::kSession, "session.ReturnEvents"};
+// A report that should not wait for the next poll.
+struct ReportDeliveriesNotice {
+  static constexpr MessageType kType{Plane::kSession, "session.ReportDeliveries"};
 
   SubscriptionId subscription{};
-  std::map<std::string, Version> first_versions;
+  DeliveryReport report;
 };
 
 struct DescribeGroupRequest {

@@ -356,7 +356,10 @@ struct SubscribeRequest {
   Duration ack_timeout{};
   std::string host;
   uint32_t process_id = 0;
-  std::vector<InFlightEvent> in_flight_events;  // To resume. Some may have been acknowledged.
+  // These resume it. See AddPositionsRequest for the first two.
+  std::vector<InFlightEvent> in_flight_events;
+  SubscriptionPositions skipped_positions;
+  DeliveryReport report;
 };
 
 // The next page of a resumed subscription's positions. Events flow after the last page.
@@ -367,6 +370,8 @@ struct AddPositionsRequest {
   SubscriptionId subscription{};
   SubscriptionPositions positions;
   bool has_more_positions = false;
+  std::vector<InFlightEvent> in_flight_events;  // Some may have been acknowledged.
+  SubscriptionPositions skipped_positions;      // Where a group member's `positions` started.
 };
 
 // Returns the next page of SubscribeReply::positions, which is empty after the last one.
@@ -386,6 +391,8 @@ struct EventReply {
   std::optional<int64_t> step;
   Epoch epoch{};  // See ShardEvent.
   uint32_t delivery_count = 1;
+  bool was_skipped = false;         // See ShardEvent.
+  RecoveryGeneration generation{};  // See InFlightEvent.
 };
 
 struct PollReply {
@@ -397,8 +404,7 @@ struct PollReply {
   // deletions.
   Epoch start_epoch{};
   std::vector<std::string> deleted_streams;
-  // If set, no event up to this reply's last counts towards `max_in_flight`, except for these.
-  std::optional<std::vector<InFlightEvent>> in_flight_events;
+  WithdrawnEvents withdrawn;  // They precede `events`.
 };
 
 // A subscription has at most one outstanding poll.
@@ -408,14 +414,15 @@ struct PollRequest {
 
   SubscriptionId subscription{};
   Duration timeout{};
+  DeliveryReport report;
 };
 
 struct UnsubscribeNotice {
   static constexpr MessageType kType{Plane::kSession, "session.Unsubscribe"};
 
   SubscriptionId subscription{};
-  // How many events its polls have returned on this connection, or 0 if it will resume.
-  std::optional<uint64_t> returned_event_count;
+  std::optional<DeliveryReport> report;
+  bool will_resume = false;  // The client keeps its events, so none of them has failed.
 };
 
 }  // namespace rostrum::session

@@ -14,7 +14,9 @@
 #include "base/ids.h"
 #include "protocol/message.h"
 #include "protocol/records.h"
+#include "protocol/recovery_generation.h"
 #include "protocol/run_record.h"
+#include "protocol/version_set.h"
 
 namespace rostrum {
 
@@ -102,9 +104,12 @@ struct RegisterSubscriberRequest {
   // The names that the previous leader had assigned to this group member.
   std::map<std::string, ByteRate> claims;
   uint64_t page_index = 0;
-  std::vector<std::string> held_names;  // The node has not seen all their deliveries acknowledged.
-  // For a group member with `has_started_at_latest`, the highest version that it may have skipped.
+  std::vector<std::string> held_names;  // The client holds events of these.
+  // For a group member with `has_started_at_latest`, the highest version that it has skipped.
   std::map<std::string, Version> skipped_positions;
+  // If the shard has been recovered: the versions that the member has passed, and may have
+  // acknowledged.
+  std::map<std::string, std::vector<VersionRange>> finished_ranges;
 };
 
 // A group member's client has received a version, and will not acknowledge it.
@@ -113,6 +118,7 @@ struct FailedDelivery {
   Version version = 0;
   uint32_t delivery_count = 0;
   bool may_park = true;  // False if it is only repeated because an earlier version is.
+  Epoch epoch{};         // See ShardEvent.
 };
 
 struct UnregisterSubscriberNotice {
@@ -133,10 +139,11 @@ struct ShardEvent {
   ByteRate rate = 0;                    // Not 0 for a group member, which now claims the name.
   std::optional<int64_t> step;
   Epoch epoch{};  // The shard's applied epoch, which identifies the stream's incarnation.
-  // These three are for a group member.
+  // The rest is for a group member.
   NodeId producer{};
   uint32_t move_count = 0;  // How often members' nodes have returned it.
   uint32_t delivery_count = 1;
+  bool was_skipped = false;  // The group has acknowledged the version as lost, and it has returned.
 
   // The approximate memory of a queued event in bytes, which is the unit of flow control.
   uint64_t GetCost() const {
@@ -206,9 +213,12 @@ struct EventBatch {
   std::vector<AckNotice> acknowledgements;  // They precede `events`.
   // Whether the name's next versions wait for this member's acknowledgements, to go to another.
   std::map<std::string, bool> withheld_names;
-  // Unacknowledged events, without records, that the client received before it resumed.
-  std::vector<ShardEvent> held_events;
+  // The member claims these `held_names` again, so their acknowledgements are reported from now on.
+  std::map<std::string, ByteRate> restored_claims;
   bool has_new_plan = false;  // A put has begun for this member. The assigner awaits its progress.
+  RecoveryGeneration shard_generation{};
+  // The first version of a name's `finished_ranges` whose acknowledgement a recovery has lost.
+  std::map<std::string, Version> unfinished_versions;
 };
 
 // A long poll for the batch after `received_batch`. The leader retains a batch until a request
@@ -231,8 +241,9 @@ struct FetchEventsRequest {
   // wait for each other's versions, which would be a deadlock.
   bool is_awaiting_end = false;
   Duration wait_time{};
-  std::vector<NameChange> changes;  // Those that no batch has confirmed, in order.
-  bool has_ended = false;           // The client takes no further event.
+  std::vector<NameChange> changes;      // Those that no batch has confirmed, in order.
+  bool has_ended = false;               // The client takes no further event.
+  std::vector<std::string> held_names;  // Those of `released_positions` whose events it holds.
 };
 
 // Returns the nodes whose subscribers will read the next version of `name`. It is a hint for

@@ -10,14 +10,16 @@ FailedDeliveries::FailedDeliveries(const EventSource& source) : source_(source) 
   for (const ParkedVersion& parked : source.ListParkedVersions()) RecordFailure(parked, true);
 }
 
-bool FailedDeliveries::IsPendingData(std::string_view group, std::string_view name,
-                                     Version version) const {
+std::optional<EventKind> FailedDeliveries::FindPendingKind(std::string_view group,
+                                                           std::string_view name,
+                                                           Version version) const {
   const std::optional<VersionEvent> event = source_.FindNextEvent(name, group, version - 1);
-  return event && event->version == version && event->kind == EventKind::kData;
+  return event && event->version == version ? std::optional(event->kind) : std::nullopt;
 }
 
 bool FailedDeliveries::RecordFailure(const ParkedVersion& failure, bool is_parked) {
-  if (!IsPendingData(failure.group, failure.name, failure.version)) return false;
+  const auto kind = FindPendingKind(failure.group, failure.name, failure.version);
+  if (!kind || (is_parked && kind != EventKind::kData)) return false;
   Record& record = (is_parked ? parked_ : retried_)[{failure.group, failure.name, failure.version}];
   record = {std::max(record.delivery_count, failure.delivery_count), source_.GetAppliedMap().epoch};
   return true;
@@ -76,7 +78,8 @@ std::vector<ParkedVersion> FailedDeliveries::FindExpiredVersions() {
   for (size_t count = 0; count < NameScanner::kStepSize && entry != parked_.end();
        ++count, ++entry) {
     const auto& [group, name, version] = entry->first;
-    if (!IsPendingData(group, name, version)) versions.push_back({group, name, version});
+    if (FindPendingKind(group, name, version) != EventKind::kData)
+      versions.push_back({group, name, version});
   }
   next_inspected_key_ = entry == parked_.end() ? Key() : entry->first;
   return versions;

@@ -18,7 +18,8 @@ class FailedDeliveries {
  public:
   explicit FailedDeliveries(const EventSource& source);
 
-  // Returns false, and does nothing, unless the version awaits the group's acknowledgement.
+  // Returns false, and does nothing, unless the version awaits the group's acknowledgement. Only
+  // a data event can be parked.
   bool RecordFailure(const ParkedVersion& failure, bool is_parked);
   // Returns true if one of the versions was parked.
   bool ForgetVersions(std::string_view group, std::string_view name, VersionRange range);
@@ -40,7 +41,9 @@ class FailedDeliveries {
   };
   using Table = std::map<Key, Record, std::less<>>;
 
-  bool IsPendingData(std::string_view group, std::string_view name, Version version) const;
+  // Returns no value if the group has acknowledged the version.
+  std::optional<EventKind> FindPendingKind(std::string_view group, std::string_view name,
+                                           Version version) const;
 
   const EventSource& source_;
   Table retried_;  // These are delivered again.

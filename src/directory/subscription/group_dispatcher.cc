@@ -100,13 +100,18 @@ void GroupDispatcher::ClaimName(Subscriber& subscriber, std::string_view name, B
   if (!subscriber.MatchesName(name)) return;  // Its stream has been deleted.
   Member& member = *members_.at(subscriber.spec().id);
   Entry& entry = AddEntry(name, rate);
-  const Member* owner = entry.second.owner;
-  if (owner != nullptr && owner != &member && owner->subscriber.HasClaim(name)) {
+  if (IsClaimedByAnother(subscriber, name)) {
     subscriber.RevokeName(name);
     return;
   }
   SetTarget(entry.second, &member, rate);
   AssignName(entry, &member);
+}
+
+bool GroupDispatcher::IsClaimedByAnother(const Subscriber& subscriber, std::string_view name) {
+  const Entry* entry = FindEntry(name);
+  const Member* owner = entry == nullptr ? nullptr : entry->second.owner;
+  return owner != nullptr && &owner->subscriber != &subscriber && owner->subscriber.HasClaim(name);
 }
 
 void GroupDispatcher::ExtendClaimPeriod(Duration period) {
@@ -286,6 +291,10 @@ void GroupDispatcher::OnVersionCommitted(const ObjectDescriptor& object, NodeId 
 }
 
 bool GroupDispatcher::OnAcknowledged(std::string_view name, VersionRange range) {
+  if (has_returned_version_) {
+    for (const auto& [id, member] : members_)
+      member->subscriber.ForgetReturnedVersions(name, range);
+  }
   Entry* entry = FindEntry(name);
   if (entry == nullptr) return false;
   Assignment& assignment = entry->second;
@@ -423,6 +432,7 @@ void GroupDispatcher::MoveReturnedEvents(Entry& entry, const NameChange& change)
   };
   Member* member = FindEligibleMember(change.member, name);
   if (!change.member) member = ChooseMember(name, can_take_events);
+  if (!change.failures.empty()) assignment.move_count = 0;  // A client has received it since.
   if (assignment.move_count < UINT8_MAX) ++assignment.move_count;
   if (member == nullptr || !can_take_events(*member)) return;
   if (assignment.target == assignment.owner) SetTarget(assignment, member, assignment.rate);
@@ -559,8 +569,7 @@ GroupDispatcher::Member* GroupDispatcher::ChooseMember(
     Member& member = *(entry++)->second;
     if (member.has_ended || (filter && !filter(member))) continue;
     // A member that has resumed may be processing the backlog, which another would repeat.
-    const std::tuple key(RankSkippedBacklog(member, name),
-                         !member.subscriber.HoldsUnclaimedVersion(name),
+    const std::tuple key(RankSkippedBacklog(member, name), !member.subscriber.HoldsVersion(name),
                          -ComputeRendezvousScore(name_hash, member.subscriber));
     if (best_member == nullptr || key < best_key) {
       best_member = &member;

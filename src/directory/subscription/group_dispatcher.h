@@ -46,6 +46,9 @@ class GroupDispatcher {
   // registered, the caller revokes them.
   void RemoveMember(Subscriber& subscriber);
   bool HasMember(const Subscriber& subscriber) const;
+  // True if a member other than `subscriber` has been sent events of `name`, and still has the
+  // name.
+  bool IsClaimedByAnother(const Subscriber& subscriber, std::string_view name);
   bool IsEmpty() const { return members_.empty(); }
   // The members are notified when this becomes false.
   bool IsAssigningNames() const { return HasUnassignedNames() || !former_members_.empty(); }

@@ -51,19 +51,28 @@ void Subscriber::AddPage(const RegisterSubscriberRequest& page, TimePoint now) {
     Cursor& cursor = GetCursor(name)->second;
     cursor.position = position;
     cursor.is_claimed = page.claims.contains(name);
-    may_hold_unclaimed_version_ |= !cursor.is_claimed && position > 0;
   }
   for (const auto& [name, position] : page.skipped_positions) {
     GetCursor(name)->second.skipped_position = position;
   }
-  // The previous leader may have applied acknowledgements that it did not report.
-  for (const std::string& name : page.held_names) {
-    const std::optional<VersionEvent> event = source_.FindNextEvent(name, spec_.group, 0);
-    const Version floor = event && MatchesName(name) ? event->version - 1 : GetPosition(name);
-    if (floor > 0) pending_acks_.push_back({.name = name, .floor = floor});
-  }
+  for (const std::string& name : page.held_names) GetCursor(name)->second.is_held = true;
+  for (const auto& [name, ranges] : page.finished_ranges) FindUnfinishedVersion(name, ranges);
   ++page_count_;
   last_request_time_ = now;
+}
+
+void Subscriber::FindUnfinishedVersion(const std::string& name,
+                                       const std::vector<VersionRange>& ranges) {
+  if (!MatchesName(name)) return;
+  for (const VersionRange& range : ranges) {
+    std::optional<VersionEvent> event = source_.FindNextEvent(name, spec_.group, range.first - 1);
+    while (event && event->is_returned && event->version < range.last) {
+      event = source_.FindNextEvent(name, spec_.group, event->version);
+    }
+    if (!event || event->is_returned || event->version > range.last) continue;
+    unfinished_versions_[name] = event->version;
+    return;
+  }
 }
 
 bool Subscriber::MatchesName(std::string_view name) const {
@@ -85,12 +94,13 @@ std::optional<VersionEvent> Subscriber::FindNextEvent(std::string_view name) con
   return source_.FindNextEvent(name, spec_.group, GetPosition(name));
 }
 
-bool Subscriber::HoldsUnclaimedVersion(std::string_view name) const {
-  if (!may_hold_unclaimed_version_) return false;
-  const Version position = GetPosition(name);
-  if (position <= GetSkippedPosition(name)) return false;
+bool Subscriber::HoldsVersion(std::string_view name) const {
+  const auto cursor = cursors_.find(name);
+  if (cursor == cursors_.end() || !(cursor->second.is_held || cursor->second.is_claimed)) {
+    return false;
+  }
   const std::optional<VersionEvent> event = FindFirstUnskippedEvent(name);
-  return event && event->version <= position;
+  return event && event->version <= cursor->second.position;
 }
 
 std::optional<Version> Subscriber::FindMissedVersion(std::string_view name) const {
@@ -102,7 +112,11 @@ std::optional<Version> Subscriber::FindMissedVersion(std::string_view name) cons
   for (int count = 0; count < kMaxInspectedVersionCount; ++count) {
     const std::optional<VersionEvent> event = source_.FindNextEvent(name, spec_.group, position);
     if (!event || event->version > cursor->second.position) break;
-    if (!event->is_returned || event->version <= cursor->second.returned_position)
+    if (!event->is_returned && event->version <= cursor->second.skipped_position) {
+      position = cursor->second.skipped_position;
+      continue;
+    }
+    if (!event->is_returned || sent_returned_versions_.contains({cursor->first, event->version}))
       return std::nullopt;
     position = event->version;
     if (!first_version) first_version = position;
@@ -137,7 +151,6 @@ void Subscriber::RevokeName(std::string_view name) {
 
 void Subscriber::RevokeAllNames() {
   ++revocation_count_;
-  may_hold_unclaimed_version_ = true;
   next_revoked_name_ = "";
   NotifyChange();
 }
@@ -166,6 +179,12 @@ void Subscriber::RequestRelease(std::string_view name, Version max_position) {
 bool Subscriber::HasClaim(std::string_view name) const {
   const auto cursor = cursors_.find(name);
   return cursor != cursors_.end() && cursor->second.is_claimed;
+}
+
+void Subscriber::ForgetReturnedVersions(std::string_view name, VersionRange range) {
+  sent_returned_versions_.erase(
+      sent_returned_versions_.lower_bound({std::string(name), range.first}),
+      sent_returned_versions_.upper_bound({std::string(name), range.last}));
 }
 
 void Subscriber::ReportAcknowledgement(AckNotice notice) {
@@ -290,6 +309,7 @@ Subscriber::RequestEffects Subscriber::AcceptRequest(FetchEventsRequest request,
       if (cursor == cursors_.end()) continue;
       cursor->second.position = position;
       cursor->second.is_claimed = false;
+      cursor->second.is_held = std::ranges::binary_search(request.held_names, name);
       MarkReady(cursor);
       effects.released_names.push_back(name);
     }
@@ -312,7 +332,7 @@ Subscriber::RequestEffects Subscriber::AcceptRequest(FetchEventsRequest request,
 }
 
 EventBatch Subscriber::CollectBatch() {
-  EventBatch batch{.change_count = change_count_};
+  EventBatch batch{.change_count = change_count_, .shard_generation = source_.GetShardGeneration()};
   if (!CollectNotices(batch)) return batch;
   if (!step_gate_.HasSameRollbacks()) {
     batch.rollbacks = step_gate_.ListNewRollbacks();
@@ -355,9 +375,12 @@ bool Subscriber::CollectNotices(EventBatch& batch) {
   while (!pending_withholdings_.empty() && batch.withheld_names.size() < kMaxNamesPerBatch) {
     batch.withheld_names.insert(pending_withholdings_.extract(pending_withholdings_.begin()));
   }
+  while (!unfinished_versions_.empty() && batch.unfinished_versions.size() < kMaxNamesPerBatch) {
+    batch.unfinished_versions.insert(unfinished_versions_.extract(unfinished_versions_.begin()));
+  }
   batch.upcoming_versions = std::exchange(pending_announcements_, {});
   batch.has_new_plan = std::exchange(has_new_plan_, false);
-  return pending_acks_.empty();
+  return pending_acks_.empty() && unfinished_versions_.empty();
 }
 
 // Each event adds at most one cursor, so inspecting two keeps the finished ones in the minority.
@@ -385,8 +408,9 @@ bool Subscriber::CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost,
     CollectDeletedVersions(cursor, batch_cost, batch);
     return true;
   }
-  if (!state.is_claimed && HoldsUnclaimedVersion(name))
-    CollectHeldEvents(cursor, batch_cost, batch);
+  if (std::exchange(state.is_held, false) && !std::exchange(state.is_claimed, true)) {
+    batch.restored_claims.emplace(name, state.grant.rate);
+  }
   // An equal share of the credit makes a lagging subscriber advance on all of its names together.
   const size_t name_count = ready_names_.size() + deferred_names_.size() + 1;
   const uint64_t share =
@@ -405,40 +429,16 @@ bool Subscriber::CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost,
     }
     if (!step_gate_.AdmitEvent(*event, batch)) return true;
     state.position = event->last_version;
-    if (event->is_returned) state.returned_position = state.position;
+    if (event->is_returned) sent_returned_versions_.emplace(name, event->version);
     state.is_claimed = state.grant.rate != 0;
-    batch.events.push_back({event->kind, name, event->version, event->last_version,
-                            std::move(event->record), state.grant.rate, step,
-                            source_.GetAppliedMap().epoch, state.grant.producer,
-                            state.grant.move_count,
-                            failures_.GetDeliveryCount(spec_.group, name, event->version) + 1});
+    batch.events.push_back(
+        {event->kind, name, event->version, event->last_version, std::move(event->record),
+         state.grant.rate, step, source_.GetAppliedMap().epoch, state.grant.producer,
+         state.grant.move_count, failures_.GetDeliveryCount(spec_.group, name, event->version) + 1,
+         event->is_returned});
     batch_cost += batch.events.back().GetCost();
   }
   return state.position >= source_.GetLatestVersion(name);
-}
-
-// The node needs these for the member's `ack_timeout`, and to measure its speed.
-void Subscriber::CollectHeldEvents(CursorMap::iterator cursor, uint64_t& batch_cost,
-                                   EventBatch& batch) {
-  constexpr int kMaxHeldEventCount = 16;
-  auto& [name, state] = *cursor;
-  Version position = state.skipped_position;
-  for (int count = 0; count < kMaxHeldEventCount; ++count) {
-    const std::optional<VersionEvent> event = source_.FindNextEvent(name, spec_.group, position);
-    if (!event || event->version > state.position) return;
-    position = std::min(event->last_version, state.position);
-    if (event->is_returned) continue;
-    state.is_claimed = true;
-    batch.held_events.push_back(
-        {.kind = event->kind,
-         .name = name,
-         .version = event->version,
-         .last_version = position,
-         .rate = state.grant.rate,
-         .epoch = source_.GetAppliedMap().epoch,
-         .delivery_count = failures_.GetDeliveryCount(spec_.group, name, event->version) + 1});
-    batch_cost += batch.held_events.back().GetCost();
-  }
 }
 
 // The source may already have the name of the stream's successor.
@@ -461,7 +461,8 @@ bool Subscriber::HasUpdate(const EventBatch& batch) const {
          batch.progress != last_summary_.progress ||
          batch.holds_unacknowledged != last_summary_.holds_unacknowledged ||
          !batch.acknowledgements.empty() || !batch.withheld_names.empty() ||
-         !batch.held_events.empty() || batch.has_new_plan ||
+         !batch.restored_claims.empty() || !batch.unfinished_versions.empty() ||
+         batch.shard_generation != last_summary_.shard_generation || batch.has_new_plan ||
          batch.change_count != last_summary_.change_count ||
          IsSignificantChange(last_summary_.shard_load, batch.shard_load, batch.shard_load);
 }
@@ -473,7 +474,8 @@ void Subscriber::RetainBatch(EventBatch batch) {
                    .progress = batch.progress,
                    .holds_unacknowledged = batch.holds_unacknowledged,
                    .refusal = batch.refusal,
-                   .change_count = batch.change_count};
+                   .change_count = batch.change_count,
+                   .shard_generation = batch.shard_generation};
   unconfirmed_batch_ = std::move(batch);
 }
 

@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -72,8 +73,8 @@ class Subscriber {
   std::optional<VersionEvent> FindFirstUnskippedEvent(std::string_view name) const {
     return source_.FindNextEvent(name, spec_.group, GetSkippedPosition(name));
   }
-  // True if the client has received an unacknowledged version of `name` that it has not claimed.
-  bool HoldsUnclaimedVersion(std::string_view name) const;
+  // True if the node or its client has an unacknowledged version of `name`.
+  bool HoldsVersion(std::string_view name) const;
   // Returns the first version that has returned behind the subscriber's position, unless the
   // subscriber may still be processing a version of `name`.
   std::optional<Version> FindMissedVersion(std::string_view name) const;
@@ -87,6 +88,7 @@ class Subscriber {
   void RequestRelease(std::string_view name, Version max_position);
   // True if the node has been sent an event of `name` since it last released the name.
   bool HasClaim(std::string_view name) const;
+  void ForgetReturnedVersions(std::string_view name, VersionRange range);
   // These four add to the next batch.
   void ReportAcknowledgement(AckNotice notice);
   void ReportWithholding(std::string_view name, bool is_withheld);
@@ -113,7 +115,7 @@ class Subscriber {
   bool HasReadyNames() const {
     return !ready_names_.empty() || !deferred_names_.empty() || next_revoked_name_ ||
            !existing_names_.IsFinished() || !former_positions_.empty() || !pending_acks_.empty() ||
-           step_gate_.IsHoldingEvents();
+           !unfinished_versions_.empty() || step_gate_.IsHoldingEvents();
   }
   // True if CollectBatch stopped at its work limit.
   bool CanCollectMore() const {
@@ -131,13 +133,13 @@ class Subscriber {
  private:
   struct Cursor {
     Version position = 0;
-    Version returned_position = 0;  // Of the last returned version that has been sent.
     Version skipped_position = 0;
     Version latest_version = 0;  // At the last grant, outside a group. It outlasts a deletion.
     Grant grant;
     bool is_granted = false;
     bool is_claimed = false;
-    bool is_ready = false;          // The name is in `ready_names_` or `deferred_names_`.
+    bool is_held = false;   // The node has listed the name in `held_names` since its last claim.
+    bool is_ready = false;  // The name is in `ready_names_` or `deferred_names_`.
     uint32_t revocation_count = 0;  // The calls of RevokeAllNames that it reflects.
   };
   using CursorMap = std::map<std::string, Cursor, std::less<>>;
@@ -157,7 +159,7 @@ class Subscriber {
   void MarkIdle(CursorMap::iterator cursor);
   // Returns true if the name has no further event.
   bool CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost, EventBatch& batch);
-  void CollectHeldEvents(CursorMap::iterator cursor, uint64_t& batch_cost, EventBatch& batch);
+  void FindUnfinishedVersion(const std::string& name, const std::vector<VersionRange>& ranges);
   // Returns false if acknowledgements remain for the next batch.
   bool CollectNotices(EventBatch& batch);
   void CollectDeletedVersions(CursorMap::iterator cursor, uint64_t& batch_cost, EventBatch& batch);
@@ -174,7 +176,6 @@ class Subscriber {
   uint64_t registration_sequence_;
   uint64_t page_count_ = 0;
   bool has_deleted_pattern_ = false;
-  bool may_hold_unclaimed_version_ = false;
   StepGate step_gate_{source_, spec_};
 
   NameScanner existing_names_;  // Outside a group, the names that have not been granted yet.
@@ -192,6 +193,9 @@ class Subscriber {
   std::map<std::string, Version> pending_releases_;
   std::deque<AckNotice> pending_acks_;
   std::map<std::string, bool> pending_withholdings_;
+  std::map<std::string, Version> unfinished_versions_;  // See EventBatch.
+  // The returned versions that it has sent, until they are acknowledged.
+  std::set<std::pair<std::string, Version>> sent_returned_versions_;
   std::vector<VersionRecord> pending_announcements_;
   bool has_new_plan_ = false;
   uint64_t change_count_ = 0;

@@ -59,6 +59,26 @@ bool SubscriberTable::IsDeletedFor(const SubscriptionSpec& spec, std::string_vie
   return source_.GetAppliedMap().GetStream(pattern).deletion_epoch > spec.start_epoch;
 }
 
+bool SubscriberTable::IsEventDeleted(std::string_view name, Epoch event_epoch) const {
+  return source_.GetAppliedMap().MayBeDeletedAfter(name, event_epoch) &&
+         !source_.HasExistedSince(name, event_epoch);
+}
+
+FinishedEvents SubscriberTable::FindFinishedEvents(const FindFinishedEventsRequest& request) const {
+  FinishedEvents reply;
+  for (const InFlightEvent& event : request.events) {
+    const auto next = source_.FindNextEvent(event.name, request.group, event.version - 1);
+    // Only a version that the group has acknowledged can return.
+    if (!next || next->version > event.last_version || (next->is_returned && !event.was_skipped) ||
+        IsEventDeleted(event.name, event.epoch)) {
+      reply.finished_ids.push_back(event.id);
+    } else if (next->kind == EventKind::kRetired && next->last_version >= event.last_version) {
+      reply.retired_ids.push_back(event.id);
+    }
+  }
+  return reply;
+}
+
 bool SubscriberTable::IsClosed(std::string_view pattern) const {
   return source_.GetAppliedMap().GetStream(pattern).state == StreamState::kClosed;
 }
@@ -83,18 +103,26 @@ void SubscriberTable::OnVersionReturned(std::string_view name) {
   for (auto& [group_name, group] : groups_) group.OnBacklogChanged(name);
 }
 
-void SubscriberTable::RecordFailures(const SubscriptionSpec& spec,
+void SubscriberTable::RecordFailures(const Subscriber& subscriber,
                                      const std::vector<FailedDelivery>& failures) {
+  const SubscriptionSpec& spec = subscriber.spec();
+  const auto group = groups_.find(spec.group);
   for (const FailedDelivery& failure : failures) {
     const ParkedVersion version{spec.group, failure.name, failure.version, failure.delivery_count};
-    if (IsDeletedFor(spec, failure.name) ||
+    if (IsEventDeleted(failure.name, failure.epoch) ||
         !failures_.RecordFailure(version, /*is_parked=*/false)) {
       continue;
     }
-    if (failure.may_park && spec.max_deliveries > 0 &&
-        failure.delivery_count >= spec.max_deliveries) {
-      ParkVersion(version);
-      if (log_parking_) log_parking_({shard_, version, source_.GetAppliedMap().epoch});
+    if (!failure.may_park || spec.max_deliveries == 0 ||
+        failure.delivery_count < spec.max_deliveries) {
+      continue;
+    }
+    // The other member's attempt decides.
+    if (group != groups_.end() && group->second.IsClaimedByAnother(subscriber, failure.name)) {
+      continue;
+    }
+    if (ParkVersion(version) && log_parking_) {
+      log_parking_({shard_, version, source_.GetAppliedMap().epoch});
     }
   }
 }
@@ -104,10 +132,11 @@ void SubscriberTable::OnVersionParked(const ParkVersionRequest& request) {
   ParkVersion(request.parked);
 }
 
-void SubscriberTable::ParkVersion(const ParkedVersion& parked) {
-  if (!failures_.RecordFailure(parked, /*is_parked=*/true)) return;
+bool SubscriberTable::ParkVersion(const ParkedVersion& parked) {
+  if (!failures_.RecordFailure(parked, /*is_parked=*/true)) return false;
   NotifyBacklogChange(parked.group, parked.name);
   if (parking_monitor_.GetTaskCount() == 0) parking_monitor_.Spawn(MonitorParkedVersions());
+  return true;
 }
 
 void SubscriberTable::OnParkedVersionsRetried(const RetryParkedRequest& request) {
@@ -312,7 +341,7 @@ void SubscriberTable::UnregisterSubscriber(const UnregisterSubscriberNotice& not
 
   const auto entry = subscribers_.find(id);
   if (entry != subscribers_.end() && entry->second.spec().attempt <= attempt) {
-    RecordFailures(entry->second.spec(), notice.failures);
+    RecordFailures(entry->second, notice.failures);
     RemoveSubscriber(entry);
   }
 }
@@ -412,8 +441,7 @@ std::vector<std::pair<NodeId, ObjectId>> SubscriberTable::AcceptRequest(
   const FetchEventsRequest& previous = subscriber.last_request();
   const bool has_begun_awaiting_end = !previous.is_awaiting_end && request.is_awaiting_end;
   const Subscriber::RequestEffects effects = subscriber.AcceptRequest(request, loop_.GetTime());
-  for (const NameChange& change : effects.changes)
-    RecordFailures(subscriber.spec(), change.failures);
+  for (const NameChange& change : effects.changes) RecordFailures(subscriber, change.failures);
   GroupDispatcher* group = FindGroup(subscriber);
   if (group == nullptr) return {};
   for (const std::string& name : effects.released_names) group->OnNameReleased(name);

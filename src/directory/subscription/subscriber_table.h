@@ -42,6 +42,7 @@ class SubscriberTable : public ShardSubscriptions {
   std::vector<NodeId> FindPlannedConsumers(
       const FindConsumersRequest& request,
       const std::map<std::string, SubscriptionId>& advised_members);
+  FinishedEvents FindFinishedEvents(const FindFinishedEventsRequest& request) const;
   const FailedDeliveries& failures() const { return failures_; }
 
   const EventSource& source() const { return source_; }
@@ -62,6 +63,7 @@ class SubscriberTable : public ShardSubscriptions {
 
   bool IsDeletedFor(const SubscriptionSpec& spec, std::string_view pattern) const;
   void RemoveDeletedPatterns(Subscriber& subscriber);
+  bool IsEventDeleted(std::string_view name, Epoch event_epoch) const;
   bool IsClosed(std::string_view pattern) const;
   Duration GetLease() const;
   Duration GetClaimPeriod() const;
@@ -77,8 +79,9 @@ class SubscriberTable : public ShardSubscriptions {
   SubscriberMap::iterator RemoveSubscriber(SubscriberMap::iterator entry);
   Task<> MonitorSubscribers();
 
-  void RecordFailures(const SubscriptionSpec& spec, const std::vector<FailedDelivery>& failures);
-  void ParkVersion(const ParkedVersion& parked);
+  void RecordFailures(const Subscriber& subscriber, const std::vector<FailedDelivery>& failures);
+  // Returns false if the version is not one that can be parked.
+  bool ParkVersion(const ParkedVersion& parked);
   void ReleaseParkedVersion(const ParkedVersion& parked);
   void NotifyBacklogChange(std::string_view group, std::string_view name);
   Task<> MonitorParkedVersions();

@@ -275,17 +275,10 @@ class SubscriptionServiceImpl final : public SubscriptionService {
     co_return !event || event->version > request.version;
   }
 
-  Task<Result<std::vector<InFlightEvent>>> FindFinishedEvents(FindFinishedEventsRequest request) {
+  Task<Result<FinishedEvents>> FindFinishedEvents(FindFinishedEventsRequest request) {
     const Result<ServedShard*> shard = co_await FindShardAfterReadBarrier(request.shard, Epoch{});
     ROSTRUM_CO_RETURN_IF_ERROR(shard);
-    const EventSource& source = (*shard)->source();
-    std::erase_if(request.events, [&](const InFlightEvent& event) {
-      if (source.GetAppliedMap().MayBeDeletedAfter(event.name, event.epoch)) return false;
-      const auto next = source.FindNextEvent(event.name, request.group, event.version - 1);
-      // A version that the group has skipped as lost can return.
-      return next && next->version == event.version && !(event.is_lost && next->is_returned);
-    });
-    co_return std::move(request.events);
+    co_return (*shard)->FindFinishedEvents(request);
   }
 
   // Beyond the log's limit, or without a leader, the version stays parked only for this term.

@@ -52,7 +52,7 @@ SubscriptionHandlers::SubscriptionHandlers(SessionContext& context)
   handlers_.Register(this, &SubscriptionHandlers::Poll);
   handlers_.Register(this, &SubscriptionHandlers::AckBatch);
   handlers_.Register(this, &SubscriptionHandlers::Nack);
-  handlers_.Register(this, &SubscriptionHandlers::ReturnEvents);
+  handlers_.Register(this, &SubscriptionHandlers::ReportDeliveries);
   handlers_.Register(this, &SubscriptionHandlers::IsAcknowledged);
   handlers_.Register(this, &SubscriptionHandlers::Unsubscribe);
 }
@@ -83,7 +83,7 @@ Result<SubscriptionFeed*> SubscriptionHandlers::FindFeed(SubscriptionId id) cons
 Result<EmptyReply> SubscriptionHandlers::AddPositions(const session::AddPositionsRequest& request) {
   const Result<SubscriptionFeed*> feed = FindFeed(request.subscription);
   ROSTRUM_RETURN_IF_ERROR(feed);
-  (*feed)->AddPositions(request.positions, /*is_last_page=*/!request.has_more_positions);
+  (*feed)->AddPositions(request);
   return EmptyReply{};
 }
 
@@ -100,22 +100,15 @@ Task<Result<session::PollReply>> SubscriptionHandlers::Poll(session::PollRequest
     co_return Status(ErrorCode::kNotFound, "the session has no such subscription");
   }
   const std::shared_ptr<SubscriptionFeed> feed = entry->second;
+  feed->ApplyReport(request.report);
   auto result = co_await feed->Poll(context_.loop.MakeDeadline(request.timeout));
   ROSTRUM_CO_RETURN_IF_ERROR(result);
-  session::PollReply reply{.has_ended = result->has_ended,
-                           .rollbacks = std::move(result->rollbacks),
-                           .finished_positions = std::move(result->finished_positions),
-                           .start_epoch = result->start_epoch,
-                           .deleted_streams = std::move(result->deleted_streams),
-                           .in_flight_events = std::move(result->in_flight_events)};
-  for (auto& [event, object, is_acknowledged] : result->events) {
-    reply.events.push_back({event.kind, std::move(event.name), event.version, event.last_version});
-    reply.events.back().step = event.step;
-    reply.events.back().epoch = event.epoch;
-    reply.events.back().delivery_count = event.delivery_count;
-    if (object) reply.events.back().object = context_.ExportObject(std::move(*object));
+  for (size_t index = 0; index < result->objects.size(); ++index) {
+    if (std::optional<OpenedObject>& object = result->objects[index]) {
+      result->reply.events[index].object = context_.ExportObject(std::move(*object));
+    }
   }
-  co_return reply;
+  co_return std::move(result->reply);
 }
 
 Task<Result<session::AckBatchRequest::Reply>> SubscriptionHandlers::AckBatch(
@@ -125,14 +118,14 @@ Task<Result<session::AckBatchRequest::Reply>> SubscriptionHandlers::AckBatch(
                                            context_.loop.MakeDeadline(request.timeout));
 }
 
-Result<session::NackReply> SubscriptionHandlers::Nack(const session::NackRequest& request) {
+Result<bool> SubscriptionHandlers::Nack(const session::NackRequest& request) {
   const Result<SubscriptionFeed*> feed = FindFeed(request.subscription);
-  return feed.ok() ? (*feed)->Nack(request) : session::NackReply{};
+  return feed.ok() && (*feed)->ApplyReport(request.report);
 }
 
-void SubscriptionHandlers::ReturnEvents(const session::ReturnEventsNotice& notice) {
+void SubscriptionHandlers::ReportDeliveries(const session::ReportDeliveriesNotice& notice) {
   const Result<SubscriptionFeed*> feed = FindFeed(notice.subscription);
-  if (feed.ok()) (*feed)->TakeBackEvents(notice.first_versions);
+  if (feed.ok()) (*feed)->ApplyReport(notice.report);
 }
 
 Task<Result<bool>> SubscriptionHandlers::IsAcknowledged(session::IsAcknowledgedRequest request) {
@@ -152,8 +145,7 @@ std::vector<SilentMemberNotice> SubscriptionHandlers::CloseSubscriptions() {
 }
 
 void SubscriptionHandlers::Unsubscribe(const session::UnsubscribeNotice& notice) {
-  if (const auto entry = feeds_.extract(notice.subscription))
-    entry.mapped()->Close(notice.returned_event_count);
+  if (const auto entry = feeds_.extract(notice.subscription)) entry.mapped()->Close(notice);
 }
 
 }  // namespace rostrum

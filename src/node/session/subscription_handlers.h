@@ -27,12 +27,12 @@ class SubscriptionHandlers {
   Task<Result<session::SubscribeReply>> Subscribe(session::SubscribeRequest request);
   Task<Result<session::PollReply>> Poll(session::PollRequest request);
   Task<Result<session::AckBatchRequest::Reply>> AckBatch(session::AckBatchRequest request);
-  Result<session::NackReply> Nack(const session::NackRequest& request);
+  Result<bool> Nack(const session::NackRequest& request);
   Task<Result<bool>> IsAcknowledged(session::IsAcknowledgedRequest request);
   Result<EmptyReply> AddPositions(const session::AddPositionsRequest& request);
   Result<session::SubscriptionPositions> ReadStartPositions(
       const session::ReadStartPositionsRequest& request);
-  void ReturnEvents(const session::ReturnEventsNotice& notice);
+  void ReportDeliveries(const session::ReportDeliveriesNotice& notice);
   void Unsubscribe(const session::UnsubscribeNotice& notice);
   Result<SubscriptionFeed*> FindFeed(SubscriptionId id) const;
 

@@ -1,7 +1,6 @@
 #include "node/subscription/delivery_table.h"
 
 #include <algorithm>
-#include <limits>
 #include <ranges>
 
 namespace rostrum {
@@ -14,33 +13,126 @@ constexpr int kMaxServiceTimeGrowth = 2;
 
 }  // namespace
 
-void DeliveryTable::RecordDelivery(const ShardEvent& event, bool is_first_of_poll) {
-  AddDelivery(event, ++sequence_, /*is_restored=*/false);
-  if (is_first_of_poll) certain_sequence_ = sequence_;
-}
-
-void DeliveryTable::RestoreDelivery(const ShardEvent& event) {
-  AddDelivery(event, sequence_, /*is_restored=*/true);
-}
-
-void DeliveryTable::AddDelivery(const ShardEvent& event, uint64_t sequence, bool is_restored) {
+DeliveryId DeliveryTable::RecordDelivery(const ShardEvent& event, RecoveryGeneration generation,
+                                         bool is_first_of_poll) {
   if (!tracks_all_deliveries_ && deliveries_.size() >= kMaxTrackedDeliveryCount) {
-    EraseDelivery(deliveries_by_sequence_.begin()->second);
+    UntrackOldestDelivery();
   }
-  const auto [delivery, is_new] = deliveries_.try_emplace(
-      {event.name, event.version},
-      Delivery{event.last_version, loop_.GetTime(), sequence, event.delivery_count, is_restored,
-               event.kind == EventKind::kLost, event.epoch});
-  detached_events_.erase(delivery->first);
-  if (is_new)
-    deliveries_by_sequence_.emplace_hint(deliveries_by_sequence_.end(), sequence, delivery);
+  Delivery& delivery = AddDelivery({event.name, event.version},
+                                   {event.last_version, loop_.GetTime(), ++last_id_, event.epoch,
+                                    event.delivery_count, event.was_skipped, generation});
+  SetTimer(delivery, delivery.time);
+  if (is_first_of_poll) presumed_id_ = last_id_;
+  return last_id_;
 }
 
-DeliveryTable::DeliveryMap::iterator DeliveryTable::EraseDelivery(DeliveryMap::iterator delivery) {
-  auto entry = deliveries_by_sequence_.lower_bound(delivery->second.sequence);
-  while (entry->second != delivery) ++entry;
-  deliveries_by_sequence_.erase(entry);
+void DeliveryTable::RestoreReport(const DeliveryReport& report) {
+  RecordReturnedEvents(report);
+  last_id_ = report.last_id;
+}
+
+void DeliveryTable::RestoreDelivery(const InFlightEvent& event) {
+  if (event.version == 0 || event.id > last_id_ || HasDelivery(event.id)) return;
+  Delivery& delivery =
+      AddDelivery({event.name, event.version},
+                  {event.last_version, loop_.GetTime(), event.id, event.epoch, event.delivery_count,
+                   event.was_skipped, event.generation, /*is_detached=*/true});
+  if (IsReturned(event.id)) SetTimer(delivery, delivery.time - event.age);
+  delivery.was_overdue = loop_.HasPassed(delivery.expiry);
+}
+
+DeliveryTable::Delivery& DeliveryTable::AddDelivery(Key key, Delivery delivery) {
+  auto entry = deliveries_.lower_bound(key);
+  if (entry != deliveries_.end() && entry->first == key) {
+    entry = WithdrawDelivery(entry, withdrawn_.finished_ids);  // The new one replaces it.
+  }
+  entry = deliveries_.emplace_hint(entry, std::move(key), delivery);
+  IdMap& ids = GetIds(delivery);
+  ids.emplace_hint(ids.end(), delivery.id, entry);
+  return entry->second;
+}
+
+void DeliveryTable::UntrackOldestDelivery() {
+  for (auto entry = held_ids_.upper_bound(last_untracked_id_); entry != held_ids_.end(); ++entry) {
+    last_untracked_id_ = entry->first;
+    if (IsInClientBuffer(entry->first) || entry->second->second.is_releasing) continue;
+    WithdrawDelivery(entry->second, withdrawn_.untracked_ids);
+    return;
+  }
+}
+
+DeliveryTable::DeliveryMap::iterator DeliveryTable::WithdrawDelivery(
+    DeliveryMap::iterator delivery, std::vector<DeliveryId>& withdrawn_ids) {
+  Delivery& state = delivery->second;
+  withdrawn_ids.push_back(state.id);
+  SetTimer(state, kNoDeadline);
+  if (state.is_exempt) --exempt_count_;
+  if (state.is_releasing) --releasing_count_;
+  GetIds(state).erase(state.id);
   return deliveries_.erase(delivery);
+}
+
+void DeliveryTable::SetTimer(Delivery& delivery, TimePoint start_time) {
+  if (ack_timeout_ <= Duration::zero()) return;
+  expiries_.erase({delivery.expiry, delivery.id});
+  delivery.expiry = start_time == kNoDeadline ? kNoDeadline : AddTimeout(start_time, ack_timeout_);
+  if (delivery.expiry != kNoDeadline) expiries_.emplace(delivery.expiry, delivery.id);
+}
+
+std::pair<DeliveryId, bool> DeliveryTable::TakeNextExpiry() {
+  Delivery& delivery = FindDelivery(expiries_.begin()->second).value()->second;
+  SetTimer(delivery, kNoDeadline);
+  return {delivery.id, !delivery.was_overdue};
+}
+
+// `ack_timeout` runs from the poll that returns an event. Until the client mentions the event, it
+// runs from the delivery, since the reply may be unread.
+void DeliveryTable::RecordReturnedEvents(const DeliveryReport& report) {
+  if (report.sequence <= report_sequence_) return;
+  report_sequence_ = report.sequence;
+  const DeliveryId previous_id = std::exchange(reported_id_, report.last_id);
+  std::vector<DeliveryId> ids = std::exchange(unreturned_ids_, report.unreturned_ids);
+  if (ack_timeout_ <= Duration::zero()) return;
+  for (DeliveryId id = previous_id; id < std::min(reported_id_, last_id_);) ids.push_back(++id);
+  for (const DeliveryId id : ids) {
+    if (const auto delivery = FindDelivery(id)) {
+      SetTimer((*delivery)->second, IsReturned(id) ? loop_.GetTime() : kNoDeadline);
+    }
+  }
+}
+
+bool DeliveryTable::IsInClientBuffer(DeliveryId id) const {
+  return std::ranges::binary_search(unreturned_ids_, id);
+}
+
+bool DeliveryTable::HasPendingEvents() const {
+  return releasing_count_ > 0 ||
+         std::ranges::any_of(unreturned_ids_, [this](DeliveryId id) { return HasDelivery(id); });
+}
+
+std::optional<DeliveryTable::DeliveryMap::iterator> DeliveryTable::FindDelivery(
+    DeliveryId id) const {
+  for (const IdMap* ids : {&held_ids_, &detached_ids_}) {
+    if (const auto entry = ids->find(id); entry != ids->end()) return entry->second;
+  }
+  return std::nullopt;
+}
+
+InFlightEvent DeliveryTable::GetEvent(DeliveryId id) const {
+  const auto& [key, delivery] = *FindDelivery(id).value();
+  return {id,
+          key.first,
+          key.second,
+          delivery.last_version,
+          delivery.epoch,
+          delivery.delivery_count,
+          delivery.was_skipped,
+          delivery.generation};
+}
+
+bool DeliveryTable::IsHeld(const std::string& name) const {
+  const Delivery* delivery = FindFirstDelivery(name);
+  return delivery != nullptr && !delivery->is_detached;
 }
 
 const DeliveryTable::Delivery* DeliveryTable::FindFirstDelivery(const std::string& name) const {
@@ -78,7 +170,7 @@ size_t DeliveryTable::CompleteDeliveries(const std::string& name, VersionRange r
   for (auto delivery = deliveries_.lower_bound({name, range.first});
        delivery != deliveries_.end() && delivery->first.first == name &&
        delivery->second.last_version <= range.last;
-       delivery = EraseDelivery(delivery), ++event_count) {
+       delivery = WithdrawDelivery(delivery, withdrawn_.finished_ids), ++event_count) {
     const Duration hold_time = loop_.GetTime() - delivery->second.time;
     min_hold_time_ = completed_count_ == 0
                          ? hold_time
@@ -88,100 +180,125 @@ size_t DeliveryTable::CompleteDeliveries(const std::string& name, VersionRange r
   return event_count;
 }
 
+void DeliveryTable::FinishDelivery(DeliveryId id) {
+  const auto delivery = FindDelivery(id);
+  if (!delivery) return;
+  const std::string name = (*delivery)->first.first;
+  if (!(*delivery)->second.is_detached) acknowledgement_time_ = loop_.GetTime();
+  WithdrawDelivery(*delivery, withdrawn_.finished_ids);
+  if (!IsHeld(name)) kept_names_.erase(name);
+}
+
+void DeliveryTable::FinishName(const std::string& name) {
+  auto delivery = deliveries_.lower_bound({name, 0});
+  while (delivery != deliveries_.end() && delivery->first.first == name) {
+    delivery = WithdrawDelivery(delivery, withdrawn_.finished_ids);
+  }
+  DetachName(name);
+}
+
+FailedDelivery DeliveryTable::MakeFailure(const DeliveryMap::value_type& entry, bool may_park) {
+  const auto& [key, delivery] = entry;
+  return {key.first, key.second, delivery.delivery_count, may_park, delivery.epoch};
+}
+
 std::vector<FailedDelivery> DeliveryTable::TakeBackDeliveries(const std::string& name,
                                                               Version version) {
-  detached_events_.erase(detached_events_.lower_bound({name, version}),
-                         detached_events_.upper_bound({name, std::numeric_limits<Version>::max()}));
   std::vector<FailedDelivery> failures;
   for (auto delivery = deliveries_.lower_bound({name, version});
        delivery != deliveries_.end() && delivery->first.first == name;
-       delivery = EraseDelivery(delivery)) {
-    const Version held_version = delivery->first.second;
-    const bool is_failed = held_version == version;
-    if (is_failed || (delivery->second.sequence <= certain_sequence_ &&
-                      failures.size() < kMaxListedDeliveryCount)) {
-      failures.push_back({name, held_version, delivery->second.delivery_count, is_failed});
+       delivery = WithdrawDelivery(delivery, withdrawn_.repeated_ids)) {
+    if (IsReturned(delivery->second.id) && failures.size() < kMaxListedDeliveryCount) {
+      const bool may_park = delivery->first.second == version && delivery->second.may_park;
+      failures.push_back(MakeFailure(*delivery, may_park));
     }
   }
   return failures;
 }
 
-void DeliveryTable::ForgetName(const std::string& name) {
-  auto delivery = deliveries_.lower_bound({name, 0});
-  while (delivery != deliveries_.end() && delivery->first.first == name) {
-    if (tracks_detached_events_) detached_events_.insert(*delivery);
-    delivery = EraseDelivery(delivery);
+void DeliveryTable::SetDetached(const std::string& name, bool is_detached) {
+  for (auto entry = deliveries_.lower_bound({name, 0});
+       entry != deliveries_.end() && entry->first.first == name; ++entry) {
+    Delivery& delivery = entry->second;
+    auto id = GetIds(delivery).extract(delivery.id);
+    delivery.is_detached = is_detached;
+    GetIds(delivery).insert(std::move(id));
+    if (std::exchange(delivery.is_exempt, false)) --exempt_count_;
   }
+}
+
+void DeliveryTable::DetachName(const std::string& name) {
+  SetDetached(name, true);
   withheld_times_.erase(name);
   kept_names_.erase(name);
 }
 
-bool DeliveryTable::IsInFlight(const std::string& name, Version version,
-                               uint32_t delivery_count) const {
-  for (const DeliveryMap* events : {&deliveries_, &detached_events_}) {
-    const auto entry = events->find({name, version});
-    if (entry != events->end()) return entry->second.delivery_count <= delivery_count;
+void DeliveryTable::AttachName(const std::string& name) {
+  SetDetached(name, false);
+  MarkUnverified(name);
+}
+
+void DeliveryTable::MarkUnverified(const std::string& name) {
+  for (auto entry = deliveries_.lower_bound({name, 0});
+       entry != deliveries_.end() && entry->first.first == name; ++entry) {
+    MarkUnverified(entry->second.id);
   }
-  return false;
 }
 
-void DeliveryTable::AddDetachedEvent(const InFlightEvent& event) {
-  detached_events_[{event.name, event.version}] = {.time = loop_.GetTime(),
-                                                   .delivery_count = event.delivery_count,
-                                                   .is_lost = event.is_lost,
-                                                   .epoch = event.epoch};
+bool DeliveryTable::BeginRelease(DeliveryId id, bool may_park) {
+  const auto delivery = FindDelivery(id);
+  if (!delivery || std::exchange((*delivery)->second.is_releasing, true)) return false;
+  (*delivery)->second.may_park = may_park;
+  ++releasing_count_;
+  return true;
 }
 
-void DeliveryTable::RemoveDetachedEvent(const InFlightEvent& event) {
-  detached_events_.erase({event.name, event.version});
+// A name's events are returned in order. The successors of a detached event may be untracked.
+bool DeliveryTable::MayHaveReturnedSuccessor(DeliveryId id) const {
+  if (!IsReturned(id)) return false;
+  const DeliveryMap::iterator delivery = FindDelivery(id).value();
+  const auto next = std::next(delivery);
+  return delivery->second.is_detached ||
+         (next != deliveries_.end() && next->first.first == delivery->first.first &&
+          !IsInClientBuffer(next->second.id));
 }
 
-void DeliveryTable::ExpireDetachedEvents(Duration min_age) {
-  std::erase_if(detached_events_, [&](const DeliveryMap::value_type& entry) {
-    return loop_.HasPassed(AddTimeout(entry.second.time, min_age));
-  });
+void DeliveryTable::ExemptFromLimit(DeliveryId id) {
+  const auto entry = detached_ids_.find(id);
+  if (entry == detached_ids_.end()) return;
+  if (!std::exchange(entry->second->second.is_exempt, true)) ++exempt_count_;
 }
 
-InFlightEvent DeliveryTable::MakeInFlightEvent(const DeliveryMap::value_type& entry) {
-  const auto& [key, delivery] = entry;
-  return {key.first, key.second, delivery.epoch, delivery.delivery_count, delivery.is_lost};
-}
-
-std::vector<InFlightEvent> DeliveryTable::ListNextDetachedEvents(size_t max_count) {
-  std::vector<InFlightEvent> events;
-  auto entry = detached_events_.lower_bound(next_detached_key_);
-  for (; events.size() < std::min(max_count, detached_events_.size()); ++entry) {
-    if (entry == detached_events_.end()) entry = detached_events_.begin();
-    events.push_back(MakeInFlightEvent(*entry));
+std::vector<DeliveryId> DeliveryTable::ListNextDetachedIds(size_t max_count) {
+  std::vector<DeliveryId> ids;
+  for (auto entry = detached_ids_.upper_bound(last_checked_id_);
+       ids.size() < std::min(max_count, detached_ids_.size()); ++entry) {
+    if (entry == detached_ids_.end()) entry = detached_ids_.begin();
+    last_checked_id_ = ids.emplace_back(entry->first);
   }
-  next_detached_key_ = entry == detached_events_.end() ? Key() : entry->first;
-  return events;
+  return ids;
 }
 
-std::vector<InFlightEvent> DeliveryTable::ListInFlightEvents() const {
-  std::vector<InFlightEvent> events;
-  for (const DeliveryMap* entries : {&detached_events_, &deliveries_}) {
-    for (const auto& entry : *entries | std::views::take(kMaxListedInFlightCount - events.size())) {
-      events.push_back(MakeInFlightEvent(entry));
-    }
+std::vector<VersionRange> DeliveryTable::ListGaps(const std::string& name, VersionRange range,
+                                                  RecoveryGeneration generation) const {
+  std::vector<VersionRange> gaps;
+  for (auto entry = deliveries_.lower_bound({name, range.first});
+       entry != deliveries_.end() && entry->first.first == name; ++entry) {
+    if (entry->second.generation < generation) continue;
+    if (entry->first.second > range.first) gaps.push_back({range.first, entry->first.second - 1});
+    range.first = entry->second.last_version + 1;
   }
-  return events;
+  if (range.first <= range.last) gaps.push_back(range);
+  return gaps;
 }
 
 void DeliveryTable::UpdateBusyTime(bool has_other_work) {
-  meter_.SetBusy(has_other_work || !deliveries_.empty(), loop_.GetTime());
-}
-
-std::optional<DeliveryTable::HeldEvent> DeliveryTable::FindOldestEvent() const {
-  if (deliveries_.empty()) return std::nullopt;
-  const auto& [key, delivery] = *deliveries_by_sequence_.begin()->second;
-  return HeldEvent{key.first, key.second, delivery.time};
+  meter_.SetBusy(has_other_work || !held_ids_.empty(), loop_.GetTime());
 }
 
 std::optional<DeliveryTable::HeldEvent> DeliveryTable::FindLaggingName(Duration min_age) const {
   constexpr size_t kMaxInspectedCount = 64;
-  for (const auto& [sequence, delivery] :
-       deliveries_by_sequence_ | std::views::take(kMaxInspectedCount)) {
+  for (const auto& [id, delivery] : held_ids_ | std::views::take(kMaxInspectedCount)) {
     if (!loop_.HasPassed(delivery->second.time + min_age)) break;
     const auto& [name, version] = delivery->first;
     const auto next = std::next(delivery);
@@ -192,14 +309,26 @@ std::optional<DeliveryTable::HeldEvent> DeliveryTable::FindLaggingName(Duration 
   return std::nullopt;
 }
 
-std::vector<FailedDelivery> DeliveryTable::ListCertainDeliveries() const {
+void DeliveryTable::RecordFinalReport(bool will_resume) {
+  presumed_id_ = 0;
+  will_resume_ = will_resume;
+}
+
+std::vector<FailedDelivery> DeliveryTable::ListFailuresAtEnd() const {
   std::vector<FailedDelivery> failures;
-  for (const auto& [sequence, delivery] : deliveries_by_sequence_) {
-    if (sequence > certain_sequence_ || failures.size() >= kMaxListedDeliveryCount) break;
-    // A subscription that is about to resume has returned no event, and keeps the restored ones.
-    if (delivery->second.is_restored && certain_sequence_ == 0) continue;
-    failures.push_back(
-        {delivery->first.first, delivery->first.second, delivery->second.delivery_count});
+  for (const IdMap* ids : {&held_ids_, &detached_ids_}) {
+    for (const auto& [id, entry] : *ids) {
+      if (id > std::max(reported_id_, presumed_id_) || failures.size() >= kMaxListedDeliveryCount) {
+        break;
+      }
+      const Delivery& delivery = entry->second;
+      if (IsInClientBuffer(id)) continue;
+      if (delivery.is_releasing) {
+        failures.push_back(MakeFailure(*entry, delivery.may_park));
+      } else if (!delivery.is_detached && !will_resume_) {
+        failures.push_back(MakeFailure(*entry, /*may_park=*/true));
+      }
+    }
   }
   return failures;
 }
@@ -256,7 +385,7 @@ std::vector<std::string> DeliveryTable::TakeOverdueNames(Duration min_hold_time)
 
 void DeliveryTable::DescribeState(MemberState& state) const {
   const TimePoint now = loop_.GetTime();
-  state.held_count = deliveries_.size();
+  state.held_count = held_count();
   state.min_hold_time = min_hold_time_;
   state.min_service_time = std::ranges::min(service_times_);
   state.completed_count = completed_count_;
@@ -266,9 +395,7 @@ void DeliveryTable::DescribeState(MemberState& state) const {
     state.kept_name_count = kept_names_.size();
     state.kept_time = now - first_kept_time_;
   }
-  if (!deliveries_.empty()) {
-    state.oldest_held_age = now - deliveries_by_sequence_.begin()->second->second.time;
-  }
+  if (!held_ids_.empty()) state.oldest_held_age = now - held_ids_.begin()->second->second.time;
 }
 
 }  // namespace rostrum

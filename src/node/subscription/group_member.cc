@@ -25,14 +25,12 @@ GroupMember::GroupMember(const ChannelContext& context, ChannelMap& channels,
       channels_(channels),
       tunables_(tunables),
       description_{request.patterns, context.view.local_node(), request.host, request.process_id},
-      ack_timeout_(request.ack_timeout),
       on_eviction_(std::move(on_eviction)),
       max_offer_count_(kMinOfferCount),
       first_advice_(loop_),
       changed_(loop_) {
   tasks_.Spawn(RunReports());
   tasks_.Spawn(WatchAssigner());
-  if (ack_timeout_ > Duration::zero()) tasks_.Spawn(EnforceAckTimeout());
 }
 
 void GroupMember::LeaveAssigner() {
@@ -40,6 +38,12 @@ void GroupMember::LeaveAssigner() {
   const RemoveMemberNotice notice{GetAssignerShard(), context_.spec.group, context_.spec.id,
                                   context_.spec.attempt};
   context_.leaders.SendNotice(notice.shard, notice);
+}
+
+void GroupMember::MarkEnded() {
+  has_ended_ = true;
+  needs_prompt_report_ = true;
+  changed_.NotifyAll();
 }
 
 SilentMemberNotice GroupMember::MakeSilenceNotice() const {
@@ -79,37 +83,6 @@ TimePoint GroupMember::RecordPoll() {
   return next_overdue_check_time_ = loop_.MakeDeadline(tunables_.min_gain / 2);
 }
 
-TimePoint GroupMember::CheckDetachedEvents() {
-  constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
-  DeliveryTable& delivery_table = context_.delivery_table;
-  if (delivery_table.detached_count() == 0) return kNoDeadline;
-  if (!loop_.HasPassed(next_detached_check_time_)) return next_detached_check_time_;
-  std::map<RaftGroupId, std::vector<InFlightEvent>> events_by_shard;
-  for (InFlightEvent& event :
-       delivery_table.ListNextDetachedEvents(FindFinishedEventsRequest::kMaxEventCount)) {
-    events_by_shard[context_.view.map().GetShard(event.name)].push_back(std::move(event));
-  }
-  for (auto& [shard, events] : events_by_shard) {
-    if (!queried_shards_.insert(shard).second) continue;
-    tasks_.Spawn(RemoveFinishedEvents({shard, context_.spec.group, std::move(events)}));
-  }
-  return next_detached_check_time_ = loop_.MakeDeadline(kCheckInterval);
-}
-
-Task<> GroupMember::RemoveFinishedEvents(FindFinishedEventsRequest request) {
-  co_await Sleep(loop_, Duration::zero());  // The poll has yet to wait for the update.
-  const TimePoint deadline = loop_.MakeDeadline(context_.view.settings().GetSuspicionTimeout());
-  auto events = co_await context_.leaders.Call(request.shard, request, deadline);
-  queried_shards_.erase(request.shard);
-  // A lost shard must not keep the member from the other shards' names.
-  if (events.code() == ErrorCode::kLost) events = std::move(request.events);
-  if (events.ok()) {
-    for (const InFlightEvent& event : *events) context_.delivery_table.RemoveDetachedEvent(event);
-  }
-  if (ack_timeout_ > Duration::zero()) context_.delivery_table.ExpireDetachedEvents(ack_timeout_);
-  context_.on_update();
-}
-
 void GroupMember::BeginWait() {
   is_waiting_ = true;
   OnStateChanged();
@@ -117,7 +90,6 @@ void GroupMember::BeginWait() {
 
 void GroupMember::EndPoll(bool is_idle) {
   is_waiting_ = false;
-  next_detached_check_time_ = {};  // The next poll may follow an acknowledgement.
   if (poll_time_) poll_time_ = loop_.GetTime();
   // A client that polls with a short timeout is about to poll again.
   idle_end_time_ = is_idle ? loop_.MakeDeadline(tunables_.idle_report_interval / 4) : TimePoint();
@@ -136,7 +108,7 @@ void GroupMember::OnChannelUpdate() {
     const auto& [move, expiry] = replan;
     SubscriptionChannel* const channel = FindChannel(move.name);
     if (channel == nullptr || !HasEvent(move)) return loop_.HasPassed(expiry);
-    channel->ReturnName(move.name, move.member, std::nullopt);
+    channel->ReturnName(move.name, move.member);
     return true;
   });
   for (SubscriptionChannel& channel : channels_ | std::views::values) {
@@ -153,19 +125,6 @@ void GroupMember::OnStateChanged() {
   if (context_.queue.IsEmpty() && context_.delivery_table.held_count() == 0)
     context_.delivery_table.DiscardBusyTime();
   changed_.NotifyAll();
-}
-
-Task<> GroupMember::EnforceAckTimeout() {
-  while (!channels_.empty()) {
-    const std::optional<DeliveryTable::HeldEvent> event = context_.delivery_table.FindOldestEvent();
-    const TimePoint deadline = event ? AddTimeout(event->delivery_time, ack_timeout_) : kNoDeadline;
-    if (!loop_.HasPassed(deadline)) {
-      co_await changed_.Wait(deadline);
-      continue;
-    }
-    FindChannel(event->name)->ReturnName(event->name, std::nullopt, event->version);
-    context_.on_update();
-  }
 }
 
 Task<> GroupMember::WatchAssigner() {
@@ -208,7 +167,8 @@ Task<> GroupMember::RunReports() {
 
 MemberState GroupMember::MeasureState() const {
   MemberState state{.queued_count = context_.queue.event_count(),
-                    .is_waiting = is_waiting_ || !loop_.HasPassed(idle_end_time_)};
+                    .is_waiting = is_waiting_ || !loop_.HasPassed(idle_end_time_),
+                    .has_ended = has_ended_};
   context_.delivery_table.DescribeState(state);
   for (const SubscriptionChannel& channel : channels_ | std::views::values) {
     state.load += channel.summary().shard_load;
@@ -320,7 +280,7 @@ void GroupMember::ApplyAdvice(MemberAdvice advice) {
     } else if (!move.includes_backlog) {
       channel->RetargetName(move.name, move.member);
     } else if (context_.queue.HasEvents(move.name)) {
-      channel->ReturnName(move.name, move.member, std::nullopt);
+      channel->ReturnName(move.name, move.member);
     } else if (reported_state_.queued_count == 0) {
       channel->RetargetName(move.name, move.member);
       next_lagging_offer_time_ = loop_.MakeDeadline(reported_state_.oldest_held_age);

@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -13,8 +12,8 @@
 
 namespace rostrum {
 
-// Represents one subscription in its group: reports to the GroupAssigner, passes its advice on to
-// the shards, and returns the events that have reached their `ack_timeout`.
+// Represents one subscription in its group: reports to the GroupAssigner, and passes its advice on
+// to the shards.
 //
 // Only this node knows which events the client has not received. So it gives names away itself,
 // and no move can repeat a version.
@@ -29,14 +28,13 @@ class GroupMember {
   ~GroupMember() { LeaveAssigner(); }
 
   Task<bool> WaitForFirstAdvice(TimePoint deadline) const { return first_advice_.Wait(deadline); }
-  // Stops the reports. `ack_timeout` stays in effect.
+  // Stops the reports.
   void LeaveAssigner();
+  // The member takes no further event, but can still be listed and evicted.
+  void MarkEnded();
 
   // Call it whenever a poll looks for events. Returns the time of the next call, if the poll lasts.
   TimePoint RecordPoll();
-  // Call it whenever a poll finds the member at its `max_in_flight`, to have the shards asked about
-  // its detached events. Returns the time of the next call, if the poll lasts.
-  TimePoint CheckDetachedEvents();
   // The poll blocks, although the member could take an event.
   void BeginWait();
   // `is_idle` means that it could have taken one, but returns none.
@@ -53,8 +51,6 @@ class GroupMember {
   void OnStateChanged();
   Task<> RunReports();
   Task<> WatchAssigner();
-  Task<> EnforceAckTimeout();
-  Task<> RemoveFinishedEvents(FindFinishedEventsRequest request);
   MemberState MeasureState() const;
   // Returns the time of the next report if nothing changes.
   TimePoint GetNextReportTime() const;
@@ -69,21 +65,19 @@ class GroupMember {
   ChannelMap& channels_;
   const GroupTunables& tunables_;
   MemberDescription description_;
-  const Duration ack_timeout_;
   std::function<void()> on_eviction_;
 
   bool is_waiting_ = false;
   std::optional<TimePoint> poll_time_;
   TimePoint idle_end_time_;
   TimePoint next_overdue_check_time_;
-  TimePoint next_detached_check_time_;
-  std::set<RaftGroupId> queried_shards_;  // They have yet to answer about detached events.
   TimePoint next_lagging_offer_time_;
   std::vector<std::pair<ObjectId, TimePoint>> arrived_objects_;
   std::vector<std::pair<NameMove, TimePoint>> replans_;  // The recent ones, with their expiry.
 
   bool is_registered_ = false;
   bool has_left_ = false;
+  bool has_ended_ = false;
   bool needs_prompt_report_ = false;
   MemberState reported_state_;
   TimePoint report_time_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/names.h"
+
 namespace rostrum {
 namespace {
 
@@ -26,7 +28,7 @@ SubscriptionChannel::~SubscriptionChannel() {
   for (const NameChange& change : changes_) {
     notice.failures.insert(notice.failures.end(), change.failures.begin(), change.failures.end());
   }
-  for (FailedDelivery& failure : context_.delivery_table.ListCertainDeliveries()) {
+  for (FailedDelivery& failure : context_.delivery_table.ListFailuresAtEnd()) {
     if (context_.view.map().GetShard(failure.name) != shard_) continue;
     notice.failures.push_back(std::move(failure));
   }
@@ -37,10 +39,10 @@ SubscriptionChannel::~SubscriptionChannel() {
   for (const NodeId node : nodes) context_.rpc.Send(node, notice);
 }
 
-void SubscriptionChannel::SetInitialPosition(const std::string& name, Version position) {
+void SubscriptionChannel::SetInitialPosition(const std::string& name, Version position,
+                                             Version skipped_position) {
   if (context_.spec.group.empty()) return received_positions_.SetPosition(name, position);
-  const bool is_skipped = context_.spec.has_started_at_latest;
-  names_.emplace_hint(names_.end(), name, NameState{position, position, is_skipped ? position : 0});
+  names_.emplace_hint(names_.end(), name, NameState{position, position, skipped_position});
 }
 
 void SubscriptionChannel::Start() { tasks_.Spawn(Run()); }
@@ -70,6 +72,20 @@ void SubscriptionChannel::ResetPositions() {
   changed_.NotifyAll();
 }
 
+bool SubscriptionChannel::IsDeletedForGroup(const std::string& name) const {
+  return !context_.deleted_streams.empty() && !context_.spec.group.empty() &&
+         context_.deleted_streams.contains(GetStreamName(name));
+}
+
+void SubscriptionChannel::ForgetDeletedStreams() {
+  for (auto& [name, state] : names_) {
+    if (!IsDeletedForGroup(name)) continue;
+    DiscardEvents(name, state);
+    context_.delivery_table.FinishName(name);
+  }
+  RenewOutdatedRequest();
+}
+
 void SubscriptionChannel::DiscardEvents(const std::string& name, NameState& state) {
   context_.queue.DiscardEvents(name);
   SetQueuedCost(name, state, 0);
@@ -86,6 +102,7 @@ Task<> SubscriptionChannel::Run() {
     recovery_start_time_.reset();
     if (token.ok()) {
       token_ = *token;
+      VerifyHeldEvents();
       context_.on_update();
       co_await FetchBatches();
       token_.reset();
@@ -122,11 +139,16 @@ void SubscriptionChannel::FillNextPage(RegisterSubscriberRequest& page) const {
   page.claims.clear();
   page.held_names.clear();
   page.skipped_positions.clear();
+  page.finished_ranges.clear();
   for (auto entry = names_.upper_bound(last_name);
        entry != names_.end() && page.positions.size() < kMaxNamesPerRegistrationPage; ++entry) {
     const auto& [name, state] = *entry;
     page.positions.emplace_hint(page.positions.end(), name, state.received_position);
-    if (context_.delivery_table.IsHeld(name)) page.held_names.push_back(name);
+    if (context_.delivery_table.HasDeliveries(name)) page.held_names.push_back(name);
+    if (generation_ != RecoveryGeneration{}) {
+      page.finished_ranges[name] = context_.delivery_table.ListGaps(
+          name, {state.skipped_position + 1, state.delivered_position}, generation_);
+    }
     if (state.skipped_position != 0) page.skipped_positions.emplace(name, state.skipped_position);
     if (state.claimed_rate != 0) {
       page.claims.emplace_hint(page.claims.end(), name, state.claimed_rate);
@@ -134,9 +156,19 @@ void SubscriptionChannel::FillNextPage(RegisterSubscriberRequest& page) const {
   }
 }
 
+// The notices of acknowledgements end with a registration.
+void SubscriptionChannel::VerifyHeldEvents() {
+  if (context_.spec.group.empty()) return;
+  for (auto& [name, state] : names_) {
+    state.registered_position = state.received_position;
+    context_.delivery_table.MarkUnverified(name);
+  }
+}
+
 Task<> SubscriptionChannel::FetchBatches() {
   summary_.number = 0;
   released_positions_.clear();
+  released_held_names_.clear();
   context_.delivery_table.ForgetWithheldNames(
       [this](const std::string& name) { return context_.view.map().GetShard(name) == shard_; });
   while (!is_registration_outdated_) {
@@ -146,7 +178,7 @@ Task<> SubscriptionChannel::FetchBatches() {
     while (!reply && !IsRequestOutdated()) co_await changed_.Wait();
     if (!reply || is_registration_outdated_) continue;
     if (!reply->ok()) co_return;
-    ApplyBatch(std::move(**reply));
+    if (AcceptGeneration((*reply)->shard_generation)) ApplyBatch(std::move(**reply));
   }
 }
 
@@ -163,7 +195,8 @@ Task<> SubscriptionChannel::SendRequest(std::optional<Result<EventBatch>>& reply
               .is_awaiting_end = is_awaiting_end_,
               .wait_time = context_.view.settings().failure_timeout,
               .changes = changes_,
-              .has_ended = has_ended_};
+              .has_ended = has_ended_,
+              .held_names = released_held_names_};
   sent_change_count_ = change_count_;
   Result<EventBatch> batch = co_await context_.leaders.Call(shard_, request_, kNoDeadline);
   reply = std::move(batch);
@@ -202,25 +235,40 @@ void SubscriptionChannel::SetReceivedPosition(const std::string& name, NameState
   if (context_.spec.group.empty()) received_positions_.SetPosition(name, position);
 }
 
+// A recovery can lose acknowledgements below a group member's positions, also of events that
+// its client still lists.
+bool SubscriptionChannel::AcceptGeneration(RecoveryGeneration generation) {
+  if (std::exchange(generation_, generation) == generation || context_.spec.group.empty() ||
+      names_.empty()) {
+    return true;
+  }
+  ResetPositions();
+  return false;
+}
+
 void SubscriptionChannel::ApplyBatch(EventBatch batch) {
   DeliveryTable& delivery_table = context_.delivery_table;
   confirmed_change_count_ = std::max(confirmed_change_count_, batch.change_count);
   std::erase_if(changes_,
                 [&](const NameChange& change) { return change.number <= confirmed_change_count_; });
+  for (const auto& [name, version] : std::exchange(batch.unfinished_versions, {})) {
+    RewindName(name, version);
+  }
   if (!changes_.empty()) batch.progress = ShardProgress::kOpen;
   for (const AckNotice& notice : batch.acknowledgements) {
-    context_.queue.MarkAcknowledged(notice.name, notice.floor);
+    context_.queue.MarkAcknowledged(notice.name, {0, notice.floor});
+    if (notice.last_version <= notice.floor) continue;
+    context_.queue.MarkAcknowledged(notice.name, {notice.first_version, notice.last_version});
   }
   delivery_table.RecordAcknowledgements(std::exchange(batch.acknowledgements, {}));
-  for (const ShardEvent& event : std::exchange(batch.held_events, {})) {
-    NameState& state = GetState(event.name);
-    state.claimed_rate = event.rate;
-    if (event.last_version <= state.delivered_position) delivery_table.RestoreDelivery(event);
+  for (const auto& [name, rate] : std::exchange(batch.restored_claims, {})) {
+    GetState(name).claimed_rate = rate;
+    delivery_table.AttachName(name);
   }
   for (ShardEvent& event : std::exchange(batch.events, {})) {
     NameState& state = GetState(event.name);
     state.claimed_rate = event.rate;
-    if (state.return_number > confirmed_change_count_) continue;
+    if (state.return_number > confirmed_change_count_ || IsDeletedForGroup(event.name)) continue;
     SetReceivedPosition(event.name, state, event.last_version);
     state.producer = event.producer;
     state.is_leaving = false;
@@ -237,7 +285,7 @@ void SubscriptionChannel::ApplyBatch(EventBatch batch) {
   for (const auto& [name, position] : std::exchange(batch.finished_positions, {})) {
     const auto entry = names_.find(name);
     if (entry == names_.end() || entry->second.queued_cost > 0) continue;
-    delivery_table.ForgetName(name);
+    delivery_table.FinishName(name);
     names_.erase(entry);
     finished_positions_[name] = position;
   }
@@ -248,12 +296,14 @@ void SubscriptionChannel::ApplyBatch(EventBatch batch) {
 
 void SubscriptionChannel::ApplyReleases(const std::map<std::string, Version>& releases) {
   released_positions_.clear();
+  released_held_names_.clear();
   for (const auto& [name, max_position] : releases) {
     NameState& state = names_[name];
     if (state.delivered_position > max_position) continue;
     DiscardEvents(name, state);
     state.claimed_rate = 0;
-    context_.delivery_table.ForgetName(name);
+    context_.delivery_table.DetachName(name);
+    if (context_.delivery_table.HasDeliveries(name)) released_held_names_.push_back(name);
     released_positions_[name] = state.delivered_position;
   }
 }
@@ -273,29 +323,23 @@ void SubscriptionChannel::RetargetName(const std::string& name, SubscriptionId m
 }
 
 void SubscriptionChannel::ReturnName(const std::string& name, std::optional<SubscriptionId> member,
-                                     std::optional<Version> failed_version) {
+                                     std::vector<FailedDelivery> failures) {
   const auto entry = names_.find(name);
   if (entry == names_.end()) return;
   NameState& state = entry->second;
-  NameChange change{NameChangeKind::kReturn, name, member};
-  if (failed_version) {
-    change.failures = context_.delivery_table.TakeBackDeliveries(name, *failed_version);
-    context_.delivery_table.DiscardBusyTime();
-    state.delivered_position = std::min(state.delivered_position, *failed_version - 1);
-  }
   DiscardEvents(name, state);
-  change.position = state.delivered_position;
-  AddChange(std::move(change));
+  AddChange({NameChangeKind::kReturn, name, member, state.delivered_position, std::move(failures)});
   state.return_number = change_count_;
   state.is_leaving = true;
 }
 
-void SubscriptionChannel::TakeBackEvents(const std::string& name, Version version) {
-  const auto entry = names_.find(name);
-  if (entry == names_.end()) return;
-  context_.delivery_table.TakeBackDeliveries(name, version);
-  entry->second.delivered_position = std::min(entry->second.delivered_position, version - 1);
-  ReturnName(name, context_.spec.id, std::nullopt);
+void SubscriptionChannel::RewindName(const std::string& name, Version version) {
+  NameState& state = GetState(name);
+  state.delivered_position = std::min(state.delivered_position, version - 1);
+  std::vector<FailedDelivery> failures = context_.delivery_table.TakeBackDeliveries(name, version);
+  if (failures.empty()) return ReturnName(name, context_.spec.id);
+  context_.delivery_table.DiscardBusyTime();
+  ReturnName(name, std::nullopt, std::move(failures));
 }
 
 void SubscriptionChannel::ReplanVersion(const std::string& name, ObjectId object,
@@ -338,12 +382,14 @@ void SubscriptionChannel::SetQueuedCost(const std::string& name, NameState& stat
   }
 }
 
-void SubscriptionChannel::OnDelivered(const ShardEvent& event) {
+bool SubscriptionChannel::OnDelivered(const ShardEvent& event) {
   NameState& state = names_[event.name];
   state.delivered_position = event.last_version;
+  const bool is_verified = event.version > state.registered_position;
   SetQueuedCost(event.name, state, state.queued_cost - event.GetCost());
   if (context_.spec.group.empty() && state.queued_cost == 0) names_.erase(event.name);
   RenewOutdatedRequest();
+  return is_verified;
 }
 
 void SubscriptionChannel::MarkStalled(const std::string& name) {

@@ -4,7 +4,9 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "cluster/leader_client.h"
 #include "node/subscription/delivery_table.h"
@@ -23,6 +25,7 @@ struct ChannelContext {
   SubscriptionQueue& queue;
   std::function<void()> on_update;  // A channel has received a batch or changed its status.
   DeliveryTable& delivery_table;    // Only a group member uses it.
+  const std::set<std::string, std::less<>>& deleted_streams;
 };
 
 // Fetches one subscription's events from one shard, through any change of its leader.
@@ -33,29 +36,33 @@ class SubscriptionChannel {
   SubscriptionChannel& operator=(const SubscriptionChannel&) = delete;
   ~SubscriptionChannel();
 
-  void SetInitialPosition(const std::string& name, Version position);
+  void SetInitialPosition(const std::string& name, Version position, Version skipped_position);
   void Start();
   // Discards the events that the client has not received, and registers again with the present
   // spec.
   void ResetPositions();
 
-  // Returns the flow control credit of an event that the client has received.
-  void OnDelivered(const ShardEvent& event);
+  // Drops a group member's queued and held events of the deleted streams.
+  void ForgetDeletedStreams();
+
+  // Returns the flow control credit of an event that the client has received. Returns false if the
+  // notice of its acknowledgement may have been missed.
+  bool OnDelivered(const ShardEvent& event);
   // Treats `name` as saturated until its next delivery.
   void MarkStalled(const std::string& name);
   void SetWeight(uint32_t weight);
   void SetAwaitingEnd(bool is_awaiting_end);
   void MarkEnded();
 
-  // These pass a NameChange to the shard. ReturnName takes back the deliveries from
-  // `failed_version`, if that is set, and discards the queued events.
+  // These pass a NameChange to the shard. ReturnName discards the queued events.
   void RetargetName(const std::string& name, SubscriptionId member);
   void ReturnName(const std::string& name, std::optional<SubscriptionId> member,
-                  std::optional<Version> failed_version);
+                  std::vector<FailedDelivery> failures = {});
   void ReplanVersion(const std::string& name, ObjectId object, SubscriptionId member);
   void KeepName(const std::string& name);
-  // Fetches the name's events from `version` again, since the client has discarded them unseen.
-  void TakeBackEvents(const std::string& name, Version version);
+  // Withdraws the name's events from `version`, and has them delivered again: by another member, if
+  // a poll has returned one of them.
+  void RewindName(const std::string& name, Version version);
   // Appends up to `max_count` of the member's names. Successive calls continue with others.
   void ListNameOffers(size_t max_count, std::vector<NameOffer>& offers);
   // Returns no value unless the shard was lost and has not registered the subscription since.
@@ -71,6 +78,7 @@ class SubscriptionChannel {
   bool TakeNewPlan() { return std::exchange(has_new_plan_, false); }
 
   bool HasQueuedEvents() const { return used_credit_ > 0; }
+  RecoveryGeneration generation() const { return generation_; }
   bool IsRegistered() const { return token_.has_value(); }
   // The error of the latest attempt to register, unless that is a loss which has ended since.
   Status status() const;
@@ -84,6 +92,7 @@ class SubscriptionChannel {
     Version received_position = 0;
     Version delivered_position = 0;
     Version skipped_position = 0;
+    Version registered_position = 0;  // The `received_position` at the last registration.
     ByteRate claimed_rate = 0;
     uint64_t queued_cost = 0;
     uint64_t return_number = 0;  // The shard's events are outdated until it confirms this change.
@@ -108,6 +117,10 @@ class SubscriptionChannel {
 
   NameState& GetState(const std::string& name);
   void SetReceivedPosition(const std::string& name, NameState& state, Version position);
+  void VerifyHeldEvents();
+  bool IsDeletedForGroup(const std::string& name) const;
+  // Returns false if it has to register again, because the shard has been recovered.
+  bool AcceptGeneration(RecoveryGeneration generation);
   void ApplyBatch(EventBatch batch);
   void ApplyReleases(const std::map<std::string, Version>& releases);
   void AddChange(NameChange change);
@@ -138,7 +151,9 @@ class SubscriptionChannel {
   FetchEventsRequest request_;
   EventBatch summary_;
   std::map<std::string, Version> released_positions_;
+  std::vector<std::string> released_held_names_;
   std::map<std::string, Version> finished_positions_;
+  RecoveryGeneration generation_{};
   Notifier changed_;
   TaskGroup tasks_;
 };

@@ -52,7 +52,14 @@ SubscriptionFeed::SubscriptionFeed(Rpc& rpc, ClusterView& view, LeaderClient& le
       tunables_(tunables),
       changed_(loop_),
       queue_(loop_, AddMemberHooks(std::move(access)), changed_),
-      context_{rpc, view, leaders, spec_, queue_, [this] { OnChannelUpdate(); }, delivery_table_} {}
+      context_{rpc,
+               view,
+               leaders,
+               spec_,
+               queue_,
+               [this] { OnChannelUpdate(); },
+               delivery_table_,
+               deleted_streams_} {}
 
 ObjectAccess SubscriptionFeed::AddMemberHooks(ObjectAccess access) {
   access.is_acknowledged = std::bind_front(&SubscriptionFeed::IsAcknowledgedByGroup, this);
@@ -81,10 +88,10 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
       request.ack_timeout > Duration::zero() || request.max_deliveries > 0;
   max_batch_limit_ = tracks_each_event ? 1 : kMaxEventsPerPoll;
   if (tracks_each_event || max_in_flight_ > 0) delivery_table_.TrackAllDeliveries();
-  if (max_in_flight_ > 0) delivery_table_.TrackDetachedEvents();
-  for (const InFlightEvent& event : request.in_flight_events)
-    delivery_table_.AddDetachedEvent(event);
-  client_list_size_ = request.in_flight_events.size();
+  has_ack_timeout_ = request.ack_timeout > Duration::zero();
+  delivery_table_.set_ack_timeout(request.ack_timeout);
+  delivery_table_.RestoreReport(request.report);
+  initial_report_ = std::move(request.report);
   spec_.has_started_at_latest =
       request.has_started_at_latest || request.start == StartPosition::kLatest;
   const TimePoint deadline = loop_.MakeDeadline(request.timeout);
@@ -94,6 +101,7 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
   if (is_new) reply = co_await ResolveStart(request.start, deadline);
   ROSTRUM_CO_RETURN_IF_ERROR(reply);
   ROSTRUM_CO_RETURN_IF_ERROR(GetStatus());
+  if (is_new && !spec_.group.empty()) request.skipped_positions = reply->positions;
   reply->positions.merge(request.positions);
   spec_.start_epoch = reply->start_epoch;
   spec_.rollback_positions = reply->rollback_positions;
@@ -110,7 +118,11 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
   if (!spec_.group.empty()) {
     member_.emplace(context_, channels_, tunables_, request, [this] { Close(); });
   }
-  AddPositions(reply->positions, /*is_last_page=*/!request.has_more_positions);
+  session::AddPositionsRequest page{spec_.id, std::move(reply->positions),
+                                    request.has_more_positions, std::move(request.in_flight_events),
+                                    std::move(request.skipped_positions)};
+  AddPositions(page);
+  reply->positions = std::move(page.positions);
   // A resumed subscription does not wait, so one shard's election delays only that shard's names.
   if (is_new) {
     const Status status = co_await WaitForRegistration(deadline);
@@ -122,15 +134,20 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
   co_return reply;
 }
 
-void SubscriptionFeed::AddPositions(const session::SubscriptionPositions& positions,
-                                    bool is_last_page) {
+void SubscriptionFeed::AddPositions(const session::AddPositionsRequest& page) {
   if (has_started_) return;
-  for (const auto& [name, position] : positions) {
+  for (const auto& [name, position] : page.positions) {
     const auto channel = channels_.find(context_.view.map().GetShard(name));
-    if (channel != channels_.end()) channel->second.SetInitialPosition(name, position);
+    if (channel == channels_.end()) continue;
+    const auto skipped = page.skipped_positions.find(name);
+    channel->second.SetInitialPosition(
+        name, position, skipped == page.skipped_positions.end() ? 0 : skipped->second);
   }
-  if (!is_last_page) return;
+  for (const InFlightEvent& event : page.in_flight_events) delivery_table_.RestoreDelivery(event);
+  if (page.has_more_positions) return;
   has_started_ = true;
+  if (member_) monitor_.emplace(context_, channels_);
+  ApplyReport(std::exchange(initial_report_, {}));
   for (auto& [shard, channel] : channels_) channel.Start();
 }
 
@@ -201,12 +218,17 @@ void SubscriptionFeed::RemoveDeletedPatterns() {
 void SubscriptionFeed::AdvanceStartEpoch() {
   const ClusterMap& map = context_.view.map();
   if (map.epoch <= spec_.start_epoch) return;
+  const size_t deleted_count = deleted_streams_.size();
   for (const std::string& pattern : spec_.patterns) {
     if (map.GetStream(pattern).deletion_epoch > spec_.start_epoch) {
       deleted_streams_.emplace(GetStreamName(pattern));
     }
   }
   RemoveDeletedPatterns();
+  if (member_ && deleted_streams_.size() > deleted_count) {
+    for (auto& [shard, channel] : channels_) channel.ForgetDeletedStreams();
+    OnChannelUpdate();
+  }
   const auto may_be_deleted = [&](std::string_view pattern) {
     return map.MayBeDeletedAfter(pattern, spec_.start_epoch);
   };
@@ -265,6 +287,7 @@ void SubscriptionFeed::AcceptRollbacks() {
 void SubscriptionFeed::OnChannelUpdate() {
   AcceptRollbacks();
   if (member_) member_->OnChannelUpdate();
+  if (monitor_) monitor_->OnTableChanged();
   changed_.NotifyAll();
 }
 
@@ -275,11 +298,13 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
   bool is_idle = false;
   const ScopeExit end_poll([&] {
     if (member_) member_->EndPoll(is_idle);
+    if (monitor_) monitor_->EndPoll();
   });
   PollResult result;
+  session::PollReply& reply = result.reply;
   while (!has_ended_) {
-    result.rollbacks = std::exchange(undelivered_rollbacks_, {});
-    if (!result.rollbacks.empty()) break;
+    reply.rollbacks = std::exchange(undelivered_rollbacks_, {});
+    if (!reply.rollbacks.empty()) break;
     if (is_closed_ || queue_.IsEmpty()) {
       ROSTRUM_CO_RETURN_IF_ERROR(GetStatus());
       for (const auto& [shard, channel] : channels_) {
@@ -289,17 +314,21 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
     const bool can_deliver = GetDeliveryAllowance() > 0;
     TimePoint wake_time = MarkStalledNames();
     if (member_) wake_time = std::min(wake_time, member_->RecordPoll());
-    wake_time = std::min(
-        wake_time, can_deliver ? queue_.OpenNextObject() : member_.value().CheckDetachedEvents());
+    if (can_deliver) wake_time = std::min(wake_time, queue_.OpenNextObject());
     const size_t queued_count = queue_.event_count();
-    result.events = TakeEvents();
-    UpdateAwaitingEnd(/*is_client_waiting=*/result.events.empty());
+    TakeEvents(result);
+    const bool is_drained = reply.events.empty() && GetProgress() != ShardProgress::kOpen;
+    if (monitor_ && (!can_deliver || is_drained)) {
+      wake_time = std::min(wake_time, monitor_->CheckBlockingEvents());
+    }
+    const bool can_end = is_drained && !ExpectsRepeat();
+    UpdateAwaitingEnd(/*is_client_waiting=*/can_end);
     // A member may still return the events that it is about to receive.
-    if (GetProgress() == ShardProgress::kEnded && (!member_ || result.events.empty())) {
+    if (GetProgress() == ShardProgress::kEnded && (!member_ || can_end)) {
       EndSubscription();
     }
-    is_idle = can_deliver && result.events.empty();
-    if (has_ended_ || !result.events.empty()) break;
+    is_idle = can_deliver && reply.events.empty();
+    if (has_ended_ || !reply.events.empty()) break;
     if (queue_.event_count() < queued_count) continue;  // The group had acknowledged those.
     const TimePoint end_time = std::max(deadline, GetRecoveryDeadline());
     if (loop_.HasPassed(end_time)) break;
@@ -310,27 +339,24 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
   const bool has_deliverable_event = std::ranges::any_of(channels_, [](const auto& entry) {
     return entry.second.status().ok() && entry.second.HasQueuedEvents();
   });
-  if (result.events.empty() && result.rollbacks.empty() && !has_deliverable_event && !has_ended_) {
+  if (reply.events.empty() && reply.rollbacks.empty() && !has_deliverable_event && !has_ended_) {
     for (const auto& [shard, channel] : channels_)
       ROSTRUM_CO_RETURN_IF_ERROR(channel.registration_status());
   }
-  result.has_ended = has_ended_;
-  result.start_epoch = spec_.start_epoch;
-  result.deleted_streams.assign(deleted_streams_.begin(), deleted_streams_.end());
+  reply.has_ended = has_ended_;
+  reply.start_epoch = spec_.start_epoch;
+  reply.deleted_streams.assign(deleted_streams_.begin(), deleted_streams_.end());
   for (auto& [shard, channel] : channels_) {
-    result.finished_positions.merge(channel.TakeFinishedPositions());
+    reply.finished_positions.merge(channel.TakeFinishedPositions());
   }
-  if (max_in_flight_ > 0) result.in_flight_events = RefreshClientList(result.events.size());
+  reply.withdrawn = delivery_table_.TakeWithdrawnEvents();
   co_return result;
 }
 
-// A list replaces one that is twice as long, so it costs at most one entry for each delivery.
-std::optional<std::vector<InFlightEvent>> SubscriptionFeed::RefreshClientList(size_t added_count) {
-  client_list_size_ += added_count;
-  const size_t list_size = std::min(delivery_table_.in_flight_count(), kMaxListedInFlightCount);
-  if (client_list_size_ == 0 || client_list_size_ < 2 * list_size) return std::nullopt;
-  client_list_size_ = list_size;
-  return delivery_table_.ListInFlightEvents();
+// `ack_timeout` bounds the wait for the outcome of a returned event.
+bool SubscriptionFeed::ExpectsRepeat() const {
+  return delivery_table_.HasPendingEvents() ||
+         (has_ack_timeout_ && delivery_table_.in_flight_count() > 0);
 }
 
 TimePoint SubscriptionFeed::GetRecoveryDeadline() {
@@ -357,24 +383,32 @@ TimePoint SubscriptionFeed::MarkStalledNames() {
              loop_.MakeDeadline(context_.view.settings().GetSuspicionTimeout());
 }
 
-std::vector<OpenedEvent> SubscriptionFeed::TakeEvents() {
-  std::vector<OpenedEvent> events;
+void SubscriptionFeed::TakeEvents(PollResult& result) {
+  std::vector<session::EventReply>& events = result.reply.events;
   const size_t max_count = std::min(batch_limit_, GetDeliveryAllowance());
   for (uint64_t byte_count = 0; events.size() < max_count && byte_count < kMaxBytesPerPoll;) {
     std::optional<OpenedEvent> opened = queue_.TakeEvent(/*is_large_allowed=*/events.empty());
     if (!opened) break;
-    channels_.at(context_.view.map().GetShard(opened->event.name)).OnDelivered(opened->event);
+    ShardEvent& event = opened->event;
+    SubscriptionChannel& channel = channels_.at(context_.view.map().GetShard(event.name));
+    const bool is_verified = channel.OnDelivered(event);
     if (opened->is_acknowledged) continue;
-    if (member_) delivery_table_.RecordDelivery(opened->event, /*is_first_of_poll=*/events.empty());
+    if (member_) {
+      const DeliveryId id = delivery_table_.RecordDelivery(event, channel.generation(),
+                                                           /*is_first_of_poll=*/events.empty());
+      if (!is_verified) delivery_table_.MarkUnverified(id);
+    }
     const uint64_t size = opened->object ? opened->object->record.object.size : 0;
-    byte_count += size > kMaxInlineBytes ? kMaxBytesPerPoll : size + opened->event.GetCost();
-    events.push_back(std::move(*opened));
+    byte_count += size > kMaxInlineBytes ? kMaxBytesPerPoll : size + event.GetCost();
+    events.push_back({event.kind, std::move(event.name), event.version, event.last_version,
+                      std::nullopt, event.step, event.epoch, event.delivery_count,
+                      event.was_skipped, channel.generation()});
+    result.objects.push_back(std::move(opened->object));
   }
-  if (!events.empty()) {
-    batch_limit_ = events.size();
-    last_delivery_time_ = loop_.GetTime();
-  }
-  return events;
+  if (events.empty()) return;
+  batch_limit_ = events.size();
+  last_delivery_time_ = loop_.GetTime();
+  if (monitor_) monitor_->OnTableChanged();
 }
 
 Status SubscriptionFeed::GetStatus() const {
@@ -403,8 +437,11 @@ void SubscriptionFeed::UpdateAwaitingEnd(bool is_client_waiting) {
 // A member stays registered if its client may still be processing versions.
 void SubscriptionFeed::EndSubscription() {
   has_ended_ = true;
-  if (member_) member_->LeaveAssigner();
-  if (!HoldsUnacknowledged()) return tasks_.Spawn(UnregisterAfterEnd());
+  if (!HoldsUnacknowledged()) {
+    if (member_) member_->LeaveAssigner();
+    return tasks_.Spawn(UnregisterAfterEnd());
+  }
+  if (member_) member_->MarkEnded();
   for (auto& [shard, channel] : channels_) channel.MarkEnded();
 }
 
@@ -418,24 +455,11 @@ bool SubscriptionFeed::HoldsUnacknowledged() const {
       channels_, [](const auto& entry) { return entry.second.summary().holds_unacknowledged; });
 }
 
-session::NackReply SubscriptionFeed::Nack(const session::NackRequest& request) {
-  const auto channel = channels_.find(context_.view.map().GetShard(request.name));
-  if (channel == channels_.end() ||
-      !delivery_table_.IsInFlight(request.name, request.version, request.delivery_count)) {
-    return {};
-  }
-  channel->second.ReturnName(request.name, std::nullopt, request.version);
-  OnChannelUpdate();
-  return {spec_.attempt, delivery_table_.delivery_count()};
-}
-
-void SubscriptionFeed::TakeBackEvents(const std::map<std::string, Version>& first_versions) {
-  for (const auto& [name, version] : first_versions) {
-    const auto channel = channels_.find(context_.view.map().GetShard(name));
-    if (channel != channels_.end()) channel->second.TakeBackEvents(name, version);
-  }
-  batch_limit_ = 1;
-  OnChannelUpdate();
+bool SubscriptionFeed::ApplyReport(const DeliveryReport& report) {
+  if (!monitor_ || is_closed_) return false;
+  if (!report.released_ids.empty()) batch_limit_ = 1;
+  if (monitor_->ApplyReport(report)) OnChannelUpdate();
+  return true;
 }
 
 std::optional<SilentMemberNotice> SubscriptionFeed::MakeSilenceNotice() const {
@@ -443,9 +467,12 @@ std::optional<SilentMemberNotice> SubscriptionFeed::MakeSilenceNotice() const {
   return member_->MakeSilenceNotice();
 }
 
-void SubscriptionFeed::Close(std::optional<uint64_t> returned_event_count) {
+void SubscriptionFeed::Close(const session::UnsubscribeNotice& notice) {
+  if (notice.report) {
+    ApplyReport(*notice.report);
+    delivery_table_.RecordFinalReport(notice.will_resume);
+  }
   is_closed_ = true;
-  if (returned_event_count) delivery_table_.SetReturnedEventCount(*returned_event_count);
   if (member_) member_->LeaveAssigner();
   channels_.clear();
   changed_.NotifyAll();

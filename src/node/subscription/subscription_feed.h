@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "node/subscription/delivery_monitor.h"
 #include "node/subscription/group_member.h"
 #include "node/subscription/subscription_channel.h"
 #include "node/subscription/subscription_queue.h"
@@ -17,13 +18,8 @@ namespace rostrum {
 class SubscriptionFeed {
  public:
   struct PollResult {
-    std::vector<OpenedEvent> events;
-    bool has_ended = false;
-    std::vector<RollbackEvent> rollbacks;  // If there are any, there is no other event.
-    session::SubscriptionPositions finished_positions;
-    Epoch start_epoch{};  // See session::PollReply.
-    std::vector<std::string> deleted_streams;
-    std::optional<std::vector<InFlightEvent>> in_flight_events;
+    session::PollReply reply;                          // Its events lack their `object`.
+    std::vector<std::optional<OpenedObject>> objects;  // One for each event.
   };
 
   SubscriptionFeed(Rpc& rpc, ClusterView& view, LeaderClient& leaders, ObjectAccess access,
@@ -35,19 +31,17 @@ class SubscriptionFeed {
   session::SubscriptionPositions TakeStartPositions() {
     return session::TakePositionPage(unsent_positions_);
   }
-  // Starts the channels once `is_last_page`.
-  void AddPositions(const session::SubscriptionPositions& positions, bool is_last_page);
+  // Starts the channels after the last page.
+  void AddPositions(const session::AddPositionsRequest& page);
   // Returns many events with small objects or one with a large object, or none at `deadline`. While
   // no event is queued, fails with the error of a shard that refuses the subscription or is lost.
   Task<Result<PollResult>> Poll(TimePoint deadline);
-  session::NackReply Nack(const session::NackRequest& request);
-  // See session::ReturnEventsNotice.
-  void TakeBackEvents(const std::map<std::string, Version>& first_versions);
+  // Returns false, and does nothing, unless this is an open group member.
+  bool ApplyReport(const DeliveryReport& report);
   // Returns no value unless this is a group member that has not ended.
   std::optional<SilentMemberNotice> MakeSilenceNotice() const;
-  // Leaves the group. Pending and later calls fail with kCancelled. For `returned_event_count`, see
-  // session::UnsubscribeNotice.
-  void Close(std::optional<uint64_t> returned_event_count = std::nullopt);
+  // Leaves the group. Pending and later calls fail with kCancelled.
+  void Close(const session::UnsubscribeNotice& notice = {});
 
  private:
   // Returns `access` with the hooks of a group member.
@@ -64,12 +58,11 @@ class SubscriptionFeed {
   void OnChannelUpdate();
   void AcceptRollbacks();
 
-  std::vector<OpenedEvent> TakeEvents();
+  void TakeEvents(PollResult& result);
   // Returns how many further events the member's `max_in_flight` allows.
   size_t GetDeliveryAllowance() const;
-  // The client lists its in-flight events for its next node, and adds each delivery. Returns a
-  // replacement for that list once half of it is outdated.
-  std::optional<std::vector<InFlightEvent>> RefreshClientList(size_t added_count);
+  // True if an event that the client has could still be delivered to it again.
+  bool ExpectsRepeat() const;
   // A shard that was lost has a short time to resume, during which a poll awaits it.
   TimePoint GetRecoveryDeadline();
   Status GetStatus() const;
@@ -92,7 +85,8 @@ class SubscriptionFeed {
   size_t batch_limit_ = 1;
   size_t max_batch_limit_ = 0;
   size_t max_in_flight_ = 0;
-  size_t client_list_size_ = 0;  // Of its in-flight events.
+  bool has_ack_timeout_ = false;
+  DeliveryReport initial_report_;  // Until the last page of a resumption.
   TimePoint next_stall_check_time_;
   TimePoint last_delivery_time_;
   std::vector<RollbackEvent> undelivered_rollbacks_;
@@ -102,6 +96,7 @@ class SubscriptionFeed {
   ChannelContext context_;
   std::map<RaftGroupId, SubscriptionChannel> channels_;
   std::optional<GroupMember> member_;
+  std::optional<DeliveryMonitor> monitor_;  // Set with `member_`, once it has started.
   TaskGroup tasks_;
 };
 

@@ -51,13 +51,15 @@ void SubscriptionQueue::DiscardEvents(const std::string& name) {
   changed_.NotifyAll();
 }
 
-void SubscriptionQueue::MarkAcknowledged(const std::string& name, Version floor) {
+void SubscriptionQueue::MarkAcknowledged(const std::string& name, VersionRange range) {
   const auto queue = names_.find(name);
   if (queue == names_.end()) return;
   std::deque<Entry>& entries = queue->second.entries;
-  const auto end = std::ranges::upper_bound(
-      entries, floor, {}, [](const Entry& entry) { return entry.event.last_version; });
-  for (Entry& entry : std::ranges::subrange(entries.begin(), end)) entry.is_acknowledged = true;
+  for (auto entry = std::ranges::lower_bound(
+           entries, range.first, {}, [](const Entry& other) { return other.event.version; });
+       entry != entries.end() && entry->event.last_version <= range.last; ++entry) {
+    entry->is_acknowledged = true;
+  }
 }
 
 bool SubscriptionQueue::HasObject(const std::string& name, ObjectId object) const {
@@ -79,10 +81,12 @@ std::vector<BacklogOffer> SubscriptionQueue::ListBacklogOffers(size_t max_count,
        count > 0 && offers.size() < max_count; --count, ++entry) {
     if (entry == names_.end()) entry = names_.begin();
     const auto& [name, queue] = *entry;
-    const Entry& head = queue.entries.front();
+    const auto first_due = std::ranges::find(queue.entries, false, &Entry::is_acknowledged);
+    if (first_due == queue.entries.end()) continue;
+    const Entry& head = *first_due;
     const Duration wait_time = loop_.GetTime() - head.queue_time;
     if (wait_time < min_wait_time * (1 << std::min(head.event.move_count, kMaxDoublingCount)) ||
-        head.is_acknowledged || IsStalled(head)) {
+        IsStalled(head)) {
       continue;
     }
     // If the object is slow to reach a second member too, the cause is its holder.

@@ -53,7 +53,7 @@ class SubscriptionQueue {
   void DiscardEvents(const std::string& name);
   // Starts the transfer of a version whose event has not arrived, if the budget allows it.
   void PrefetchUpcomingVersion(VersionRecord record);
-  void MarkAcknowledged(const std::string& name, Version floor);
+  void MarkAcknowledged(const std::string& name, VersionRange range);
   bool IsEmpty() const { return names_.empty(); }
   size_t event_count() const { return event_count_; }
   bool HasEvents(const std::string& name) const { return names_.contains(name); }

@@ -34,7 +34,6 @@ def poll_for_expired_event(start_cluster, start, version_count, kills_node):
     return event and event.version
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize(("start", "version_count"), [("latest", 1), ("earliest", 17)])
 def test_held_event_expires_after_a_node_failure(start_cluster, start, version_count):
     version = poll_for_expired_event(start_cluster, start, version_count, kills_node=True)

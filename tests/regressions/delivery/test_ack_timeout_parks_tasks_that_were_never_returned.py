@@ -12,8 +12,6 @@ runs from DeliveryTable::RecordDelivery.
 import threading
 import time
 
-import pytest
-
 from consumer_groups import GROUP, PATTERN, start_queue_cluster, wait_for_queued_count
 
 TASK_NAMES = [f"task/{index}" for index in range(12)]
@@ -46,6 +44,5 @@ def list_unreceived_tasks(start_cluster, pause_seconds):
     return sorted(set(TASK_NAMES) - received_names)
 
 
-@pytest.mark.xfail(strict=False)
 def test_every_task_reaches_a_worker_after_a_stalled_download(start_cluster):
     assert list_unreceived_tasks(start_cluster, pause_seconds=0.25) == []

@@ -12,8 +12,6 @@ floor, so the node's `DeliveryTable` never learns of acknowledgements above that
 
 import concurrent.futures
 
-import pytest
-
 from consumer_groups import GROUP, PATTERN, start_queue_cluster
 from events import drain_events
 
@@ -45,6 +43,5 @@ def count_free_slots(start_cluster, deletes_other_streams):
         return len(drain_events(subscription, idle_timeout=5))
 
 
-@pytest.mark.xfail(strict=False)
 def test_every_acknowledgement_frees_a_slot_during_deletions(start_cluster):
     assert count_free_slots(start_cluster, True) == MAX_IN_FLIGHT - NAME_COUNT

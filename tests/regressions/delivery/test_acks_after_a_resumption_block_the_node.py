@@ -11,8 +11,6 @@ import os
 import random
 from pathlib import Path
 
-import pytest
-
 from consumer_groups import GROUP, PATTERN, show_group, start_queue_cluster, wait_for_member_counts
 
 EVENT_COUNT = 60_000
@@ -43,6 +41,5 @@ def measure_node_cpu_seconds(start_cluster, evicts_member):
         return read_cpu_seconds(node.pid) - start_seconds
 
 
-@pytest.mark.xfail(strict=False)
 def test_acks_take_linear_time_after_a_resumption(start_cluster):
     assert measure_node_cpu_seconds(start_cluster, evicts_member=True) < MAX_CPU_SECONDS

@@ -12,8 +12,6 @@ after that load has finished, and the idle timer does not try again.
 
 import threading
 
-import pytest
-
 from consumer_groups import GROUP, PATTERN, start_queue_cluster, wait_for_member_counts
 from events import drain_events
 
@@ -38,6 +36,5 @@ def count_tasks_of_idle_member(start_cluster, pause_seconds):
             return len(drain_events(idle_member, idle_timeout=10, should_ack=True))
 
 
-@pytest.mark.xfail(strict=False)
 def test_idle_member_takes_the_other_tasks_after_a_stalled_download(start_cluster):
     assert count_tasks_of_idle_member(start_cluster, pause_seconds=0.25) == TASK_COUNT - 1

@@ -11,8 +11,6 @@ DeliveryTable::ListCertainDeliveries then counts every lower number as a failed 
 
 import threading
 
-import pytest
-
 from consumer_groups import GROUP, PATTERN, wait_for_queued_count
 
 OPTIONS = {"group": GROUP, "max_deliveries": 1}
@@ -48,6 +46,5 @@ def list_unreceived_tasks(start_cluster, pause_seconds):
     return sorted({"task/large", "task/small"} - received_names)
 
 
-@pytest.mark.xfail(strict=False)
 def test_every_task_reaches_a_worker_after_a_stalled_download(start_cluster):
     assert list_unreceived_tasks(start_cluster, pause_seconds=0.5) == []

@@ -11,8 +11,6 @@ answers `DescribeGroup` and `EvictMember`.
 
 import time
 
-import pytest
-
 from consumer_groups import GROUP, PATTERN, show_group, start_queue_cluster
 
 
@@ -32,6 +30,5 @@ def count_listed_unacknowledged_events(start_cluster, polls_until_end):
             return sum(member["unacknowledged"] for member in show_group(cluster)["members"])
 
 
-@pytest.mark.xfail(strict=False)
 def test_show_lists_an_ended_member_that_holds_a_task(start_cluster):
     assert count_listed_unacknowledged_events(start_cluster, polls_until_end=True) == 1

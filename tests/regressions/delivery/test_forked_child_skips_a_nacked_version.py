@@ -7,8 +7,6 @@ Cause: Subscription::Impl (src/client/subscription.cc) keeps `positions_` after 
 has returned, for a child's new EventStream. Its Nack does not lower them.
 """
 
-import pytest
-
 from client_programs import run_script
 from consumer_groups import GROUP, PATTERN, start_queue_cluster
 
@@ -48,6 +46,5 @@ def list_versions_after_nack(start_cluster, forks):
     return run_script(cluster, SCRIPT, forks=forks)
 
 
-@pytest.mark.xfail(strict=False)
 def test_child_continues_from_the_nacked_version(start_cluster):
     assert list_versions_after_nack(start_cluster, forks=True) == [1, 2, 3]

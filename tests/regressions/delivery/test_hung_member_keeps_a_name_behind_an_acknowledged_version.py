@@ -10,8 +10,6 @@ name whose first entry `is_acknowledged`, and only the client's next poll remove
 
 import time
 
-import pytest
-
 from consumer_groups import (
     GROUP,
     PATTERN,
@@ -38,7 +36,6 @@ def receive_beside_hung_member(start_cluster, acknowledges_first_version):
             return list_versions_of(drain_events(idle_member, idle_timeout=15, should_ack=True))
 
 
-@pytest.mark.xfail(strict=False)
 def test_idle_member_takes_the_versions_behind_an_acknowledged_one(start_cluster):
     versions = receive_beside_hung_member(start_cluster, acknowledges_first_version=True)
     assert versions == [("task/0", 2), ("task/0", 3)]

@@ -7,8 +7,6 @@ Cause: Subscription::Impl::Nack records the nack whatever the node replies, and
 EventStream::ApplyNacks (src/client/event_stream.cc) lowers the name's position to `version - 1`.
 """
 
-import pytest
-
 from consumer_groups import GROUP, PATTERN, start_queue_cluster
 from events import drain_events
 
@@ -31,6 +29,5 @@ def list_repeats(start_cluster, sends_nack):
     return [(event.version, event.delivery_count) for event in repeats]
 
 
-@pytest.mark.xfail(strict=False)
 def test_nack_of_an_acknowledged_event_repeats_nothing(start_cluster):
     assert list_repeats(start_cluster, sends_nack=True) == []

@@ -39,7 +39,6 @@ def consume_after_deletion(start_cluster, patterns, max_in_flight):
         return subscription.ended, [name for name in names if name.startswith("other/")]
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize(
     ("patterns", "expected_names"),
     [([PATTERN], []), ([PATTERN, "other/*"], ["other/0"] * 2)],

@@ -10,8 +10,6 @@ Cause: `SubscriptionChannel::ApplyBatch` (src/node/subscription/subscription_cha
 
 import time
 
-import pytest
-
 from consumer_groups import GROUP, PATTERN, start_queue_cluster, wait_for_member_counts
 from events import drain_events
 
@@ -28,6 +26,5 @@ def receive_after_ack(start_cluster, acknowledged_version):
         return [event.version for event in drain_events(subscription)]
 
 
-@pytest.mark.xfail(strict=False)
 def test_member_skips_an_acknowledged_version_behind_an_unacknowledged_one(start_cluster):
     assert receive_after_ack(start_cluster, acknowledged_version=3) == [1, 2, 4]

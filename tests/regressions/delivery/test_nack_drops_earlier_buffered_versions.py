@@ -10,8 +10,6 @@ has taken back only the nacked version and later ones, and counts the others as 
 
 import time
 
-import pytest
-
 from unshared_hosts import poll_until
 
 
@@ -50,6 +48,5 @@ def run_scenario(start_cluster, polls_before_last_nack):
     )
 
 
-@pytest.mark.xfail(strict=False)
 def test_every_nacked_version_is_delivered_again(start_cluster):
     run_scenario(start_cluster, polls_before_last_nack=True)

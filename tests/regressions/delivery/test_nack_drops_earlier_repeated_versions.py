@@ -16,8 +16,6 @@ import random
 import threading
 import time
 
-import pytest
-
 from consumer_groups import (
     GROUP,
     PATTERN,
@@ -47,7 +45,6 @@ def receive_after_nacks(start_cluster, nacks_later_version):
     return [event.version for event in repeated_events]
 
 
-@pytest.mark.xfail(strict=False)
 def test_every_later_version_is_repeated_after_two_nacks(start_cluster):
     versions = receive_after_nacks(start_cluster, nacks_later_version=True)
     assert sorted(set(versions)) == [96, 97, 98, 99, 100], f"the repeats have a gap: {versions}"
@@ -81,6 +78,5 @@ def run_thread_pool(start_cluster, fails_first_attempts):
     return list_backlog(client)
 
 
-@pytest.mark.xfail(strict=False)
 def test_thread_pool_finishes_every_task_that_fails_once(start_cluster):
     assert run_thread_pool(start_cluster, fails_first_attempts=True) == []

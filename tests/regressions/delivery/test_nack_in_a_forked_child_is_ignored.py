@@ -41,7 +41,6 @@ def poll_after_call_in_child(start_cluster, method_name):
         return child.exitcode, subscription.poll(10)
 
 
-@pytest.mark.xfail(strict=False)
 def test_nack_in_a_child_takes_effect_or_is_refused(start_cluster):
     exit_code, event = poll_after_call_in_child(start_cluster, "nack")
     assert exit_code in (0, REFUSAL_EXIT_CODE)

@@ -11,8 +11,6 @@ CollectHeldEvents does not restore the events in the node's table when the name 
 
 import time
 
-import pytest
-
 from consumer_groups import GROUP, PATTERN, start_queue_cluster
 from events import drain_events
 
@@ -44,6 +42,5 @@ def count_repeated_tasks(start_cluster, pauses_node):
     return len({event.name for event in repeated_events})
 
 
-@pytest.mark.xfail(strict=False)
 def test_nack_repeats_the_tasks_after_a_late_claim(start_cluster):
     assert count_repeated_tasks(start_cluster, pauses_node=True) == TASK_COUNT

@@ -53,7 +53,6 @@ def run_paused_member(start_cluster, pause_seconds):
         return member.communicate("\n", timeout=60)[0].strip()
 
 
-@pytest.mark.xfail(strict=False)
 def test_nack_repeats_the_task_after_a_pause_of_the_member(start_cluster):
     assert run_paused_member(start_cluster, pause_seconds=4) == "repeated"
 
@@ -77,7 +76,6 @@ def list_unrepeated_tasks(start_cluster, fault):
     return sorted(set(list_versions_of(events)) - set(list_versions_of(repeated_events)))
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize("fault", ["node_failure", "eviction"])
 def test_nack_repeats_every_task_after_a_fault(start_cluster, fault):
     assert list_unrepeated_tasks(start_cluster, fault) == []
@@ -102,6 +100,5 @@ def poll_after_return_of_task(start_cluster, pauses_node):
         return subscription.poll(10)
 
 
-@pytest.mark.xfail(strict=False)
 def test_nack_repeats_a_task_that_another_member_has_left(start_cluster):
     assert poll_after_return_of_task(start_cluster, pauses_node=True) is not None

@@ -45,7 +45,6 @@ def run_scenario(start_cluster, pauses_node, **options):
     assert (event.name, event.version) == ("task/0", 1)
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize("options", [{}, {"max_in_flight": 1}], ids=["default", "max_in_flight"])
 def test_nack_repeats_a_task_that_has_returned(start_cluster, options):
     run_scenario(start_cluster, pauses_node=True, **options)

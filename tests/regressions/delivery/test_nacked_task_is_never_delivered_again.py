@@ -51,7 +51,6 @@ def run_scenario(start_cluster, pauses_node, **options):
     assert (event.name, event.version) == ("task/0", 1)
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize("options", [{}, {"max_deliveries": 5}], ids=["default", "max_deliveries"])
 def test_nacked_task_returns_when_the_other_member_leaves(start_cluster, options):
     run_scenario(start_cluster, pauses_node=True, **options)

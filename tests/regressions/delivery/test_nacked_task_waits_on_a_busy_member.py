@@ -11,8 +11,6 @@ wait for each count, up to 8 times.
 
 import time
 
-import pytest
-
 from consumer_groups import GROUP, PATTERN, start_queue_cluster
 
 OPTIONS = {"group": GROUP, "max_in_flight": 1, "max_deliveries": 10}
@@ -41,6 +39,5 @@ def count_timely_deliveries(start_cluster, has_busy_member):
             return delivery_count
 
 
-@pytest.mark.xfail(strict=False)
 def test_nacked_task_returns_to_the_idle_member_promptly(start_cluster):
     assert count_timely_deliveries(start_cluster, has_busy_member=True) == 5

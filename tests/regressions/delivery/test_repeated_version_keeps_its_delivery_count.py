@@ -10,8 +10,6 @@ neither a nack nor a poll says how many events the client has returned.
 data.
 """
 
-import pytest
-
 from consumer_groups import GROUP, PATTERN, start_queue_cluster, wait_for_member_counts
 from events import drain_events
 
@@ -32,7 +30,6 @@ def list_repeats_with_count_one(start_cluster, **subscribe_options):
     return [event.version for event in repeated_events if event.delivery_count == 1]
 
 
-@pytest.mark.xfail(strict=False)
 def test_every_repeat_after_a_nack_has_a_higher_count(start_cluster):
     assert list_repeats_with_count_one(start_cluster) == []
 
@@ -51,6 +48,5 @@ def list_counts_of_nacked_event(start_cluster, is_retired):
     return counts
 
 
-@pytest.mark.xfail(strict=False)
 def test_nack_raises_the_count_of_a_retired_event(start_cluster):
     assert list_counts_of_nacked_event(start_cluster, is_retired=True) == [1, 2, 3]

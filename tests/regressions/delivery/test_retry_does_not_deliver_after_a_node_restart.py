@@ -11,8 +11,6 @@ client resumes with its own, older position (`EventStream::Subscribe`), and
 unacknowledged version up to that position for one that the client holds.
 """
 
-import pytest
-
 from consumer_groups import GROUP, PATTERN, show_group, start_queue_cluster
 
 OPTIONS = {"group": GROUP, "max_in_flight": 1, "ack_timeout": 3, "max_deliveries": 1}
@@ -34,6 +32,5 @@ def poll_after_retry(start_cluster, restarts_node):
     return event and (event.name, event.delivery_count)
 
 
-@pytest.mark.xfail(strict=False)
 def test_retry_delivers_the_version_after_a_node_restart(start_cluster):
     assert poll_after_retry(start_cluster, restarts_node=True) == ("task/0", 1)

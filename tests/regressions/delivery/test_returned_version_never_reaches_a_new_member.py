@@ -9,8 +9,6 @@ Cause: `Subscriber::FindMissedVersion` (src/directory/subscription/subscriber.cc
 returned version up to the cursor's `returned_position` for one that the member is still processing.
 """
 
-import pytest
-
 import rostrum
 from consumer_groups import GROUP, PATTERN, list_backlog
 from events import drain_events
@@ -62,7 +60,6 @@ def list_backlog_after_restart(start_cluster, has_member_during_restart):
             return list_backlog(client)
 
 
-@pytest.mark.xfail(strict=False)
 def test_new_member_receives_the_versions_of_a_restarted_holder(start_cluster):
     assert list_backlog_after_restart(start_cluster, has_member_during_restart=True) == []
 
@@ -89,6 +86,5 @@ def receive_last_returned_version(start_cluster, return_order):
     return event and event.version
 
 
-@pytest.mark.xfail(strict=False)
 def test_new_member_receives_a_version_that_returns_after_a_higher_one(start_cluster):
     assert receive_last_returned_version(start_cluster, return_order=(2, 1)) == 1

@@ -13,8 +13,6 @@ Cause: `FailedDelivery` has no epoch. `SubscriberTable::RecordFailures`
 import contextlib
 import time
 
-import pytest
-
 import rostrum
 from consumer_groups import GROUP, PATTERN, start_queue_cluster, wait_for_member_counts
 
@@ -51,7 +49,6 @@ def consume_recreated_queue(start_cluster, old_worker_polls_again):
     return sorted(deliveries)
 
 
-@pytest.mark.xfail(strict=False)
 def test_new_worker_receives_every_task_of_the_recreated_stream(start_cluster):
     deliveries = consume_recreated_queue(start_cluster, old_worker_polls_again=True)
     assert deliveries == [(name, 1) for name in NAMES]

@@ -12,8 +12,6 @@ and ends the subscription before the client has returned that event.
 
 import threading
 
-import pytest
-
 from consumer_groups import GROUP, PATTERN, start_queue_cluster, wait_for_member_counts
 
 OPTIONS = {"group": GROUP, "max_in_flight": 1, "ack_timeout": 600, "max_deliveries": 3}
@@ -37,7 +35,6 @@ def count_attempts(start_cluster, pause_seconds, holder_index):
     return attempt_count
 
 
-@pytest.mark.xfail(strict=False)
 def test_last_task_is_repeated_after_a_stalled_download(start_cluster):
     # Either holder can be the download's first source.
     attempt_counts = [count_attempts(start_cluster, 0.25, index) for index in (0, 1)]

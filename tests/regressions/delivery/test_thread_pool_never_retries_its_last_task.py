@@ -42,7 +42,6 @@ def count_attempts(start_cluster, max_in_flight, waits_for_task):
     return len(futures)
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize("max_in_flight", [1, 4])
 def test_last_task_is_retried_until_it_is_parked(start_cluster, max_in_flight):
     assert count_attempts(start_cluster, max_in_flight, waits_for_task=False) == MAX_DELIVERIES

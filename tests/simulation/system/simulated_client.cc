@@ -285,18 +285,30 @@ Task<Status> SimulatedClient::RunJob(const RecipeJob& job) {
 
 Task<> SimulatedClient::ConsumeEvents(std::vector<std::string> patterns, std::string group) {
   subscription_ = {SubscriptionId{loop_.GenerateRandom()}, std::move(patterns), std::move(group)};
+  client::HeldEventTable table(/*is_group_member=*/!subscription_.group.empty());
   while (true) {
     session_.reset();
     co_await Sleep(loop_, kReconnectDelay);
     ++subscription_.attempt;
+    subscription_.report = table.BeginResumption();
+    client::HeldEventTable::PageCursor cursor;
+    session::AddPositionsRequest page = table.ReadPage(cursor, loop_.GetTime());
+    EXPECT_FALSE(page.has_more_positions);
+    subscription_.positions = std::move(page.positions);
+    subscription_.in_flight_events = std::move(page.in_flight_events);
     const Result<session::SubscribeReply> subscribed = co_await Call(subscription_);
     if (!subscribed.ok()) continue;
     if (subscription_.start_epoch == Epoch{}) subscription_.start_epoch = subscribed->start_epoch;
     for (is_subscribed_ = true; is_subscribed_ && session_ && session_->IsOpen();) {
-      session::PollRequest poll{subscription_.subscription};
+      session::PollRequest poll{.subscription = subscription_.subscription,
+                                .report = table.TakeReport()};
       const Result<session::PollReply> reply = co_await Call(poll);
       if (!reply.ok()) break;
-      for (const session::EventReply& event : reply->events) co_await HandleEvent(event);
+      DeliveryId id = table.ApplyReply(*reply);
+      for (const session::EventReply& event : reply->events) {
+        EXPECT_TRUE(table.MarkReturned(id++, loop_.GetTime()));
+        co_await HandleEvent(event);
+      }
       if (subscription_.group.empty()) continue;
       for (const session::EventReply& event : reply->events) co_await AcknowledgeEvent(event);
     }
@@ -304,12 +316,12 @@ Task<> SimulatedClient::ConsumeEvents(std::vector<std::string> patterns, std::st
 }
 
 Version SimulatedClient::GetPosition(const std::string& name) const {
-  const auto entry = subscription_.positions.find(name);
-  return entry == subscription_.positions.end() ? 0 : entry->second;
+  const auto entry = positions_.find(name);
+  return entry == positions_.end() ? 0 : entry->second;
 }
 
 Task<> SimulatedClient::HandleEvent(const session::EventReply& event) {
-  const Version position = std::exchange(subscription_.positions[event.name], event.last_version);
+  const Version position = std::exchange(positions_[event.name], event.last_version);
   EXPECT_GT(event.version, position) << "P3: a subscription repeated a version of " << event.name;
   for (Version version = position + 1; version < event.version; ++version) {
     EXPECT_TRUE(!subscription_.group.empty() && checker_.IsRetirable(event.name, version))

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "client/held_event_table.h"
 #include "protocol/lineage_messages.h"
 #include "simulation/system/promise_checker.h"
 #include "support/simulated_session.h"
@@ -66,7 +67,8 @@ class SimulatedClient {
   Duration max_reply_time_{};
   std::optional<SimulatedSession> session_;
   session::SubscribeRequest subscription_;
-  bool is_subscribed_ = false;  // On `session_`.
+  session::SubscriptionPositions positions_;  // Of the events that it has handled.
+  bool is_subscribed_ = false;                // On `session_`.
 };
 
 }  // namespace rostrum::simulation

@@ -50,6 +50,7 @@ std::optional<VersionEvent> FakeEventSource::FindNextEvent(std::string_view name
     if (!group.empty() && stored.is_acknowledged) continue;
     VersionEvent event{stored.kind, version, version};
     if (stored.kind == EventKind::kData) {
+      event.is_returned = stored.is_returned;
       event.record = {
           .object = {.id = stored.object, .name = std::string(name), .size = stored.size},
           .version = version};
@@ -272,9 +273,29 @@ FakeEventSource::StoredVersion& SubscriptionFixture::GetVersion(const std::strin
 void SubscriptionFixture::Acknowledge(const ReceivedEvent& event) {
   for (Version version = event.version; version <= event.last_version; ++version) {
     GetVersion(event.name, version).is_acknowledged = true;
+    GetVersion(event.name, version).is_returned = false;
   }
   GetShard(event.name)
       .subscriptions->OnAcknowledged(event.name, "g", {event.version, event.last_version});
+}
+
+void SubscriptionFixture::ReturnVersion(const std::string& name, Version version) {
+  FakeEventSource::StoredVersion& stored = GetVersion(name, version);
+  stored.kind = EventKind::kData;
+  stored.is_acknowledged = false;
+  stored.is_returned = true;
+  GetShard(name).subscriptions->OnVersionReturned(name);
+}
+
+void SubscriptionFixture::LoseAcknowledgement(const std::string& name, Version version,
+                                              size_t leader_index) {
+  GetVersion(name, version).is_acknowledged = false;
+  GetShard(name).source.AdvanceGeneration();
+  ChangeLeader(ToInteger(map_.GetShard(name)), leader_index);
+}
+
+void SubscriptionFixture::RetryParkedVersions() {
+  for (Shard& shard : shards_) shard.subscriptions->OnParkedVersionsRetried({.group = "g"});
 }
 
 std::vector<NodeId> SubscriptionFixture::FindConsumers(const std::string& name) {
@@ -312,6 +333,7 @@ TestConsumer& SubscriptionFixture::Subscribe(size_t node_index, std::vector<std:
                       .max_in_flight = request_defaults_.max_in_flight,
                       .max_deliveries = request_defaults_.max_deliveries,
                       .ack_timeout = request_defaults_.ack_timeout};
+  consumer.table.emplace(/*is_group_member=*/!consumer.request.group.empty());
   ResumeOnNode(consumer, node_index);
   return consumer;
 }
@@ -328,32 +350,60 @@ void SubscriptionFixture::ResumeOnNode(TestConsumer& consumer, size_t node_index
   consumer.node_index = node_index;
   consumer.feed = std::make_unique<SubscriptionFeed>(node.rpc, node.view, node.leaders,
                                                      std::move(access), tunables_);
-  const auto reply = loop_.RunTask(consumer.feed->Subscribe(consumer.request));
+  session::SubscribeRequest request = consumer.request;
+  request.report = consumer.table->BeginResumption();
+  request.has_more_positions = request.attempt > 0;
+  const auto reply = loop_.RunTask(consumer.feed->Subscribe(request));
   ASSERT_TRUE(reply.ok()) << reply.status().message();
+  client::HeldEventTable::PageCursor cursor;
+  for (bool has_more = request.has_more_positions; has_more;) {
+    const session::AddPositionsRequest page = consumer.table->ReadPage(cursor, loop_.GetTime());
+    has_more = page.has_more_positions;
+    consumer.feed->AddPositions(page);
+  }
   consumer.request.has_started_at_latest |= consumer.request.start == StartPosition::kLatest;
   consumer.request.start = StartPosition::kEarliest;
-  consumer.request.positions = reply->positions;
-  for (bool has_more = reply->has_more_positions; has_more;) {
-    session::SubscriptionPositions page = consumer.feed->TakeStartPositions();
-    has_more = !page.empty();
-    consumer.request.positions.merge(page);
+  for (session::SubscriptionPositions page = reply->positions; !page.empty();
+       page = consumer.feed->TakeStartPositions()) {
+    consumer.table->SetStartPositions(page);
   }
   consumer.request.start_epoch = reply->start_epoch;
   ++consumer.request.attempt;
 }
 
+Task<Result<SubscriptionFeed::PollResult>> SubscriptionFixture::SendPoll(TestConsumer& consumer,
+                                                                         Duration timeout) {
+  consumer.feed->ApplyReport(consumer.table->TakeReport());
+  auto result = co_await consumer.feed->Poll(loop_.MakeDeadline(timeout));
+  ROSTRUM_CO_RETURN_IF_ERROR(result);
+  consumer.request.start_epoch = result->reply.start_epoch;
+  consumer.request.deleted_streams = result->reply.deleted_streams;
+  co_return result;
+}
+
+bool SubscriptionFixture::Nack(TestConsumer& consumer, const ReceivedEvent& event) {
+  const std::optional<DeliveryId> id = consumer.table->FindReturnedEvent(
+      {.name = event.name, .version = event.version, .delivery_count = event.delivery_count});
+  if (!id) return false;
+  const DeliveryReport report = consumer.table->RecordNack(*id);
+  if (consumer.feed && consumer.feed->ApplyReport(report)) consumer.table->ConfirmNack(*id);
+  return true;
+}
+
 Task<bool> SubscriptionFixture::ConsumeBatch(TestConsumer& consumer) {
-  const auto result = co_await consumer.feed->Poll(loop_.MakeDeadline(1s));
+  const auto result = co_await SendPoll(consumer, 1s);
   EXPECT_TRUE(result.ok()) << result.status().message();
-  for (const auto& [name, position] : result->finished_positions) {
-    if (consumer.request.positions[name] <= position) consumer.request.positions.erase(name);
+  const session::PollReply& reply = result->reply;
+  std::map<std::string, Version> positions;
+  for (const session::EventReply& event : reply.events) {
+    positions[event.name] = consumer.table->positions().GetPosition(event.name);
   }
-  consumer.request.start_epoch = result->start_epoch;
-  consumer.request.deleted_streams = result->deleted_streams;
+  const DeliveryId first_id = consumer.table->ApplyReply(reply);
   std::vector<ReceivedEvent> events;
-  for (const auto& [event, object, is_acknowledged] : result->events) {
-    EXPECT_EQ(object.has_value(), event.kind == EventKind::kData);
-    Version& position = consumer.request.positions[event.name];
+  for (const session::EventReply& event : reply.events) {
+    EXPECT_TRUE(consumer.table->MarkReturned(first_id + events.size(), loop_.GetTime()));
+    EXPECT_EQ(result->objects[events.size()].has_value(), event.kind == EventKind::kData);
+    Version& position = positions[event.name];
     if (event.delivery_count == 1 || consumer.request.ack_timeout == 0s) {
       EXPECT_GT(event.version, position) << event.name;
     }
@@ -365,10 +415,7 @@ Task<bool> SubscriptionFixture::ConsumeBatch(TestConsumer& consumer) {
     position = event.last_version;
     events.push_back(
         {event.name, event.version, event.last_version, event.kind, event.delivery_count});
-    if (consumer.request.max_in_flight == 0) continue;
-    consumer.request.in_flight_events.push_back({event.name, event.version, event.epoch, 1});
   }
-  if (result->in_flight_events) consumer.request.in_flight_events = *result->in_flight_events;
   consumer.events.insert(consumer.events.end(), events.begin(), events.end());
   if (!events.empty()) consumer.batch_sizes.push_back(events.size());
   for (const ReceivedEvent& event : events) {
@@ -384,7 +431,7 @@ Task<bool> SubscriptionFixture::ConsumeBatch(TestConsumer& consumer) {
     if (consumer.processing_time > 0s) co_await Sleep(loop_, DrawProcessingTime(consumer));
     if (consumer.acknowledges && !consumer.request.group.empty()) Acknowledge(event);
   }
-  co_return result->has_ended;
+  co_return reply.has_ended;
 }
 
 Duration SubscriptionFixture::DrawProcessingTime(const TestConsumer& consumer) {

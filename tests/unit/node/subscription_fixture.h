@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "client/held_event_table.h"
 #include "directory/subscription/subscription_service.h"
 #include "fluid_network.h"
 #include "node/put/consumer_change_router.h"
@@ -26,6 +27,7 @@ class FakeEventSource : public EventSource {
     EventKind kind = EventKind::kData;
     bool is_acknowledged = false;  // By every group.
     ObjectId object;
+    bool is_returned = false;
   };
 
   explicit FakeEventSource(const ClusterMap& map) : map_(map) {}
@@ -36,13 +38,16 @@ class FakeEventSource : public EventSource {
   Version GetLatestVersion(std::string_view name) const override;
   std::optional<VersionEvent> FindNextEvent(std::string_view name, std::string_view group,
                                             Version position) const override;
+  RecoveryGeneration GetShardGeneration() const override { return generation_; }
 
+  void AdvanceGeneration() { generation_ = GetSuccessor(generation_); }
   std::map<std::string, std::vector<StoredVersion>, std::less<>>& names() { return names_; }
   uint64_t lookup_count() const { return lookup_count_; }
 
  private:
   const ClusterMap& map_;
   std::map<std::string, std::vector<StoredVersion>, std::less<>> names_;
+  RecoveryGeneration generation_{};
   mutable uint64_t lookup_count_ = 0;
 };
 
@@ -59,7 +64,8 @@ struct ReceivedEvent {
 // A client with one subscription.
 struct TestConsumer {
   size_t node_index = 0;
-  session::SubscribeRequest request;  // Has the current positions.
+  session::SubscribeRequest request;
+  std::optional<client::HeldEventTable> table;
   bool acknowledges = true;
   bool is_stalled = false;  // It begins no poll meanwhile.
   Duration processing_time{};
@@ -96,6 +102,11 @@ class SubscriptionFixture : public testing::Test {
   // Commits one version of "<stream>/0" to "<stream>/<name_count - 1>". Node i produces name i.
   void CommitBurst(const std::string& stream, size_t name_count, uint64_t size = 100);
   void Acknowledge(const ReceivedEvent& event);
+  // Makes a version that the group has acknowledged as lost readable again.
+  void ReturnVersion(const std::string& name, Version version);
+  // Recovers the version's shard from a log that lacks its acknowledgement.
+  void LoseAcknowledgement(const std::string& name, Version version, size_t leader_index);
+  void RetryParkedVersions();
   FakeEventSource::StoredVersion& GetVersion(const std::string& name, Version version);
   std::vector<NodeId> FindConsumers(const std::string& name);
   uint64_t GetLookupCount() const;
@@ -108,6 +119,10 @@ class SubscriptionFixture : public testing::Test {
   // Polls until the subscription ends, and checks P3 for every event.
   void StartPolling(TestConsumer& consumer);
   void PollOnce(TestConsumer& consumer);
+  // Sends one poll with the table's report, and keeps `consumer.request` up to date.
+  Task<Result<SubscriptionFeed::PollResult>> SendPoll(TestConsumer& consumer, Duration timeout);
+  // Returns false if the table does not list `event` as returned.
+  static bool Nack(TestConsumer& consumer, const ReceivedEvent& event);
   static void Unsubscribe(TestConsumer& consumer);
   // Starts one polling member of the group "g" on each of the first `member_count` nodes.
   void StartMembers(size_t member_count, const std::string& pattern);

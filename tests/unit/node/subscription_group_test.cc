@@ -203,8 +203,7 @@ TEST_F(SubscriptionGroupTest, RedeliversTheUnacknowledgedVersionsOfAClosedMember
   Acknowledge({"a/0", 2});
   Unsubscribe(consumers_[1]);
   loop_.RunFor(5ms);
-  // The node cannot tell whether the client's poll has returned version 3.
-  EXPECT_THAT(consumers_[0].events, ElementsAre(MakeRepeat("a/0", 1), ReceivedEvent{"a/0", 3}));
+  EXPECT_THAT(consumers_[0].events, ElementsAre(MakeRepeat("a/0", 1), MakeRepeat("a/0", 3)));
 }
 
 TEST_F(SubscriptionGroupTest, ExpiresAMemberWhoseUnregistrationIsLost) {
@@ -441,7 +440,7 @@ TEST_P(MovedEventTest, CountsUntilItIsAcknowledged) {
 
 TEST_P(MovedEventTest, CountsUntilItsNack) {
   ASSERT_NO_FATAL_FAILURE(MoveHeldEvent());
-  holder_->feed->Nack({.name = "a/0", .version = 1, .delivery_count = 1});
+  ASSERT_TRUE(Nack(*holder_, {"a/0", 1}));
   ExpectOneFurtherEvent(200ms);
 }
 
@@ -521,7 +520,7 @@ TEST_F(SubscriptionGroupTest, MemberForgetsThePositionsOfFinishedNames) {
     CommitBurst(fmt::format("s/{}", round), 50);
     loop_.RunFor(60s);
   }
-  EXPECT_LT(consumers_[0].request.positions.size(), 500);
+  EXPECT_LT(consumers_[0].table->positions().ReadPage("", 500).size(), 500);
   ClearEvents();
   ResumeOnNode(consumers_[0], 1);
   StartPolling(consumers_[0]);

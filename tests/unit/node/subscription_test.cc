@@ -194,7 +194,7 @@ TEST_F(SubscriptionTest, DeletionReportsTheBacklogAndNoVersionOfTheSuccessor) {
   loop_.RunFor(5s);
   EXPECT_TRUE(consumer.has_ended);
   EXPECT_EQ(
-      consumer.request.positions,
+      consumer.table->positions().ReadPage("", 100),
       (session::SubscriptionPositions{{"a/0", kVersionCount}, {"a/1", kVersionCount}, {"b/0", 1}}));
 }
 
