@@ -4,10 +4,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <limits>
 #include <string_view>
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/trusted_files.h"
 #include "protocol/codec.h"
 #include "raft/record_file.h"
 
@@ -16,7 +18,6 @@ namespace {
 
 constexpr std::string_view kLogFormat = "rostrum-raft-log";
 constexpr uint64_t kSegmentBytes = 4 * kMiB;  // The last record of a segment may exceed it.
-constexpr uint64_t kMaxSegmentFileBytes = kGiB;
 // An idle group stays small, and a busy one extends its file once in this many writes.
 constexpr uint64_t kPreallocatedWriteCount = 64;
 constexpr uint64_t kMinPreallocationBytes = 64 * kKiB;
@@ -134,7 +135,7 @@ Status LogFile::AppendWrite(const LogWrite& write) {
 
 Status LogFile::LoadSegment(uint64_t number, bool is_last, StoredGroup& stored) {
   const std::filesystem::path path = GetSegmentPath(number);
-  const Result<Bytes> contents = ReadFile(path, kMaxSegmentFileBytes);
+  const Result<Bytes> contents = ReadFile(path, std::numeric_limits<uint64_t>::max());
   ROSTRUM_RETURN_IF_ERROR(contents);
   const Result<SegmentSummary> summary = ReplaySegment(*contents, stored);
   ROSTRUM_RETURN_IF_ERROR(summary);
@@ -160,7 +161,7 @@ Status LogFile::CreateSegment() {
   }
   has_synced_write_ = false;
   Result<FileDescriptor> file =
-      OpenFile(GetSegmentPath(segments_.back().number), O_WRONLY | O_CREAT | O_TRUNC);
+      OpenTrustedFile(GetSegmentPath(segments_.back().number), O_WRONLY | O_CREAT | O_TRUNC);
   ROSTRUM_RETURN_IF_ERROR(file);
   file_ = std::move(*file);
   allocated_size_ = 0;

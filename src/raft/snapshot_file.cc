@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "base/file.h"
 #include "base/log.h"
+#include "base/trusted_files.h"
 #include "protocol/codec.h"
 #include "raft/record_file.h"
 
@@ -20,7 +21,6 @@ namespace {
 constexpr std::string_view kSnapshotFormat = "rostrum-raft-snapshot";
 constexpr std::string_view kPendingFileName = "snapshot.pending";
 constexpr uint64_t kMaxHeaderBytes = 256;
-constexpr uint64_t kMaxRecordBytes = 256 * kMiB;
 // Log syncs queue behind the disk's outstanding writes, so a snapshot keeps few of them.
 constexpr uint64_t kMaxUnsyncedBytes = kMiB;
 
@@ -109,7 +109,8 @@ Status SnapshotFile::ReadFooter() {
 }
 
 Result<Bytes> SnapshotFile::ReadRange(uint64_t begin, uint64_t end) const {
-  if (end < begin || end - begin > kMaxRecordBytes) {
+  // Every offset is within the file, whose size is the only limit of a record.
+  if (end < begin) {
     return MakeError(ErrorCode::kCorruption, "offsets {} to {} cannot be a record", begin, end);
   }
   Bytes buffer(end - begin);
@@ -127,7 +128,8 @@ Result<Bytes> SnapshotFile::ReadRecord(uint64_t begin, uint64_t end) const {
 
 Status SnapshotFile::CreatePendingFile() {
   ROSTRUM_RETURN_IF_ERROR(CreateDurableDirectory(directory_));
-  Result<FileDescriptor> file = OpenFile(directory_ / kPendingFileName, O_RDWR | O_CREAT | O_TRUNC);
+  Result<FileDescriptor> file =
+      OpenTrustedFile(directory_ / kPendingFileName, O_RDWR | O_CREAT | O_TRUNC);
   ROSTRUM_RETURN_IF_ERROR(file);
   pending_file_ = std::move(*file);
   Bytes header;

@@ -1,6 +1,7 @@
 #include "support/simulated_disk.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "base/errors.h"
 #include "base/notifier.h"
@@ -16,7 +17,10 @@ class SimulatedDisk::Handle final : public Disk {
 
   Result<std::vector<SpillFileInfo>> ListFiles() override {
     std::vector<SpillFileInfo> infos;
-    for (const auto& [id, file] : disk_.files) infos.push_back({id, file.contents.size()});
+    for (const auto& [id, file] : disk_.files) {
+      const uint64_t size = file.contents.size();
+      infos.push_back({.id = id, .size = size, .hole_bytes = CountHoleBytes(file)});
+    }
     return infos;
   }
 
@@ -49,8 +53,8 @@ class SimulatedDisk::Handle final : public Disk {
   Status CreateFile(SpillFileId file, uint64_t size) override {
     if (disk_.conditions.fails_writes) return MakeIoError();
     if (size > GetFreeBytes()) return {ErrorCode::kBackpressure, "No space left on device"};
-    ROSTRUM_CHECK(disk_.files.emplace(file, File{Bytes(size), size}).second);
-    return {};
+    if (disk_.files.emplace(file, File{Bytes(size), size}).second) return {};
+    return {ErrorCode::kAlreadyExists, "File exists"};
   }
 
   Status RemoveFile(SpillFileId file) override {
@@ -62,6 +66,8 @@ class SimulatedDisk::Handle final : public Disk {
   }
 
   Status Read(SpillFileId file, uint64_t offset, MutableByteView buffer) override {
+    ++disk_.read_count;
+    transferred_bytes_ += buffer.size();
     if (disk_.conditions.fails_reads) return MakeIoError();
     ROSTRUM_RETURN_IF_ERROR(CheckFileExists(file));
     const std::optional<uint64_t> unreadable_offset = disk_.files.at(file).unreadable_offset;
@@ -80,15 +86,20 @@ class SimulatedDisk::Handle final : public Disk {
     std::vector<uint64_t>& unsynced_offsets = disk_.files.at(file).unsynced_sector_offsets;
     for (uint64_t i = 0; i < data.size(); i += kSectorBytes) unsynced_offsets.push_back(offset + i);
     ++disk_.write_count;
+    transferred_bytes_ += data.size();
     return {};
   }
 
   Status PunchHole(SpillFileId file, Extent range) override {
+    if (!disk_.conditions.supports_holes) return {ErrorCode::kIoError, "Operation not supported"};
     const Result<MutableByteView> sectors = FindSectors(file, range);
     ROSTRUM_RETURN_IF_ERROR(sectors);
     std::ranges::fill(*sectors, std::byte{});
-    uint64_t& allocated_bytes = disk_.files.at(file).allocated_bytes;
-    allocated_bytes = SubtractSaturating(allocated_bytes, range.length);
+    File& entry = disk_.files.at(file);
+    for (uint64_t offset = range.offset; offset < range.GetEnd(); offset += kSectorBytes) {
+      if (entry.hole_offsets.insert(offset).second)
+        entry.allocated_bytes = SubtractSaturating(entry.allocated_bytes, kSectorBytes);
+    }
     return {};
   }
 
@@ -122,6 +133,10 @@ class SimulatedDisk::Handle final : public Disk {
  private:
   static Status MakeIoError() { return {ErrorCode::kIoError, "Input/output error"}; }
 
+  static uint64_t CountHoleBytes(const File& file) {
+    return std::min(file.contents.size(), file.hole_offsets.size() * kSectorBytes);
+  }
+
   uint64_t GetFreeBytes() const {
     return SubtractSaturating(disk_.conditions.filesystem_bytes, disk_.GetAllocatedBytes());
   }
@@ -130,8 +145,26 @@ class SimulatedDisk::Handle final : public Disk {
     const Conditions& conditions = disk_.conditions;
     const uint64_t range = (conditions.max_delay - conditions.min_delay).count() + 1;
     co_await Sleep(loop_, conditions.min_delay + Duration(loop_.GenerateRandom() % range));
+    if (conditions.seek_time != Duration::zero() || conditions.bytes_per_second != 0) {
+      queued_jobs_.push_back(std::move(job));
+      if (device_.GetTaskCount() == 0) device_.Spawn(RunQueuedJobs());
+      co_return;
+    }
     while (conditions.is_hung) co_await Sleep(loop_, std::chrono::milliseconds(500));
     job();
+  }
+
+  Task<> RunQueuedJobs() {
+    const Conditions& conditions = disk_.conditions;
+    for (; !queued_jobs_.empty(); queued_jobs_.pop_front()) {
+      co_await Sleep(loop_, conditions.seek_time);
+      while (conditions.is_hung) co_await Sleep(loop_, std::chrono::milliseconds(500));
+      transferred_bytes_ = 0;
+      std::exchange(queued_jobs_.front(), nullptr)();
+      if (conditions.bytes_per_second == 0) continue;
+      co_await Sleep(loop_,
+                     Duration(transferred_bytes_ * std::nano::den / conditions.bytes_per_second));
+    }
   }
 
   Result<MutableByteView> FindSectors(SpillFileId id, Extent range) {
@@ -146,6 +179,9 @@ class SimulatedDisk::Handle final : public Disk {
 
   SimulatedDisk& disk_;
   EventLoop& loop_;
+  std::deque<std::function<void()>> queued_jobs_;
+  uint64_t transferred_bytes_ = 0;  // By the current job.
+  TaskGroup device_;
   TaskGroup jobs_;
 };
 

@@ -21,6 +21,7 @@ class CollectiveGroups {
   struct PendingStep {
     std::vector<uint8_t> read_ranks;  // A bitmap.
     LostNames lost_names;
+    uint64_t version_digest = 0;  // Of the versions that `read_ranks` have read.
   };
   struct Group {
     uint32_t size = 0;
@@ -45,6 +46,11 @@ class CollectiveGroups {
 
   Result<ReportReaderRequest::Reply> Apply(const ReportReaderRequest& request);
   void DeleteStream(const std::string& stream);
+
+  // By stream, the groups that have partly acknowledged steps, for another space.
+  std::map<std::string, Bytes> ExportGroups() const;
+  // Leaves the existing groups unchanged.
+  Status ImportGroups(const std::string& stream, ByteView encoded_groups);
 
  private:
   // Returns the time of the reader's start.

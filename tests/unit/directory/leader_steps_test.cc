@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "directory/runs/leader/stream_resumer.h"
 #include "directory/shard_leader.h"
 #include "directory/subscription/subscriber_table.h"
 #include "support/shard_state_driver.h"
@@ -124,7 +125,56 @@ TEST_F(LeaderStepsTest, MembersJoinABacklogOneByOne) {
   ExpectShortSteps();
 }
 
+TEST(StreamResumerTest, ResumesEveryStreamAtABoundedRateAndTheRecentOneFirst) {
+  constexpr size_t kStreamCount = 5000;
+  ShardStateDriver driver;
+  for (size_t index = 1; index <= kStreamCount; ++index) {
+    if (index == kStreamCount) driver.AdvanceTime(1h);
+    const RunRecord record{.revision = 1, .run = {.id = 1, .revision = 1, .name_count = 1}};
+    ASSERT_TRUE(
+        driver.Apply(ApplyRunRecordCommand{std::to_string(index), driver.map.epoch, record}).ok());
+  }
+  SimulatedLoop loop;
+  SimulatedNetwork network(loop);
+  Rpc& rpc = network.GetRpc(NodeId{2}, Plane::kConsensus);
+  ClusterView view(rpc.loop(), NodeId{2}, {});
+  GroupWithoutQuorum group;
+  const LeaderContext context({}, rpc, view, group, driver.state);
+  std::vector<std::string> streams;
+  TaskGroup tasks;
+  tasks.Spawn(ResumeStreams(
+      context, [](const StreamRuns& /*runs*/) { return true; },
+      [&](const std::string& stream) { streams.push_back(stream); }));
+  loop.RunFor(100ms);
+  EXPECT_LT(streams.size(), 200);
+  EXPECT_EQ(streams.at(0), std::to_string(kStreamCount));
+  loop.RunFor(10s);
+  EXPECT_EQ(std::set(streams.begin(), streams.end()).size(), kStreamCount);
+}
+
 using LargeAcknowledgementTest = DirectoryClusterTest;
+
+TEST_F(LargeAcknowledgementTest, BatchThatMovesManyRangesTakesSeveralEntries) {
+  constexpr Version kRangeCount = 40'000;
+  ASSERT_TRUE(CallShard(RestoreNameRequest{{}, "s/a", 0, 4 * kRangeCount, {}, map_.epoch}).ok());
+  const auto count_entries = [&](Version first, Version count) {
+    AckBatchRequest batch;
+    for (Version index = 0; index < count; ++index) {
+      const Version version = first + 4 * index;
+      batch.acknowledgements.push_back({{}, "s/a", "g", version, version, map_.epoch});
+    }
+    const auto get_last_index = [&] {
+      return processes_.at(1)->host->SummarizeMembers().at(RaftGroupId{}).last.index;
+    };
+    const raft::LogIndex first_index = get_last_index();
+    EXPECT_TRUE(CallShard(batch).ok());
+    return get_last_index() - first_index;
+  };
+  // The ranges of retired versions are forgotten unless the name has as many live ones.
+  for (Version version = 0; version < kRangeCount / 2; ++version) PutVersion("s/a", {5, 6});
+  count_entries(1, kRangeCount);
+  EXPECT_GE(count_entries(3, kScanStepSize), 3);
+}
 
 TEST_F(LargeAcknowledgementTest, OtherRequestsRunBetweenItsParts) {
   constexpr Version kVersionCount = 5000;
