@@ -57,3 +57,6 @@ order, and nack over half of them, some after their acknowledgement. It adds lea
 `start="latest"`, a deletion, lost and returning versions, parking and recoveries. It checks each returned event for a gap or a repeat without a cause. At
 quiescence it compares each table with the application's record and the shard's acknowledgements. At the end, polling must finish every version and end every member.
 The other simulated subscription tests, and the system simulation's clients, use the same table.
+
+CI runs 120 seeds. A run of 3,000 found three faults, in about 1 of 70 seeds together, and passes since their fixes: the two wrong guesses above, and an older
+hang, in which a returned version kept a member with `start="latest"` from handing over the backlog that it had skipped.

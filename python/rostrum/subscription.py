@@ -156,8 +156,11 @@ class Subscription:
     Dropping the last reference closes it. Its events can still be acknowledged.
     """
 
-    def __init__(self, native: _native.Subscription, group: str, space_id: int) -> None:
+    def __init__(
+        self, native: _native.Subscription, group: str, space_id: int, is_task_queue: bool
+    ) -> None:
         self._native = native
+        self._is_task_queue = is_task_queue
         self._source = _EventSource(native, group, space_id)
         self._received_events: list[_native.Event] = []
 
@@ -180,6 +183,8 @@ class Subscription:
                         event = _decode_event(fields, self._source)
                     except InvalidArgumentError:
                         received[:] = [other for other in received if other is not fields]
+                        if self._is_task_queue:  # The caller has no event to nack.
+                            _decode_event((*fields[:4], None, *fields[5:]), self._source).nack()
                         raise
                     if received and received[0] is fields:  # Unless another thread has taken it.
                         del received[0]

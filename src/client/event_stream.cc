@@ -166,12 +166,14 @@ void EventStream::ReturnBufferedEvents() {
   // The reply to an outstanding poll would receive them again.
   if (!is_subscribed_ || poll_ || events_.empty()) return;
   if (cancelled_loads_.size() >= kMaxBufferedEventCount) cancelled_loads_.clear();
+  std::vector<DeliveryId> ids;
   for (const BufferedEvent& buffered : events_) {
     const Event& event = buffered.event;
     if (buffered.attempt_count == 0 || cancelled_loads_.emplace(event.name, event.version).second) {
-      CallTable(&HeldEventTable::DiscardEvent, buffered.id);
+      ids.push_back(buffered.id);
     }
   }
+  CallTable(&HeldEventTable::DiscardEvents, ids);
   RemoveDiscardedEvents();
   SendReport();
 }
@@ -287,7 +289,7 @@ Result<std::optional<Event>> EventStream::TakeLoadedEvent(CallContext& call) {
     if (buffered->has_retired_during_load) {
       const Result<bool> is_acknowledged = IsAcknowledgedByGroup(buffered->event, call);
       if (is_acknowledged.ok() && *is_acknowledged) {
-        CallTable(&HeldEventTable::DiscardEvent, buffered->id);
+        CallTable(&HeldEventTable::DiscardEvents, std::vector{buffered->id});
         RemoveDiscardedEvents();
         return TakeLoadedEvent(call);
       }

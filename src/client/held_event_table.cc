@@ -29,13 +29,8 @@ DeliveryId HeldEventTable::ApplyReply(const session::PollReply& reply) {
     entry.step = event.step;
     unreturned_ids_.push_back(last_id_);
     positions_.SetPosition(event.name, event.last_version);
-    if (released_keys_.empty()) continue;
-    // The node has sent it before it repeats an earlier version.
-    const auto released = released_keys_.lower_bound({event.name, 0});
-    if (released != released_keys_.end() && released->first == event.name) {
-      ReleaseEntry(entry, State::kReleased);
-    }
   }
+  DiscardSuccessors();
   return first_id;
 }
 
@@ -109,32 +104,29 @@ void HeldEventTable::ReleaseEntry(Entry& entry, State state) {
   unreported_ids_.push_back(entry.event.id);
 }
 
-void HeldEventTable::DiscardSuccessors(const Entry& entry) {
+void HeldEventTable::DiscardSuccessors() {
+  if (released_keys_.empty()) return;
   for (const DeliveryId id : unreturned_ids_) {
-    Entry& other = entries_.at(id);
-    if (other.state == State::kBuffered && other.event.version > entry.event.version &&
-        other.event.name == entry.event.name) {
-      ReleaseEntry(other, State::kReleased);
+    Entry& entry = entries_.at(id);
+    const auto released = released_keys_.lower_bound({entry.event.name, 0});
+    if (entry.state == State::kBuffered && released != released_keys_.end() &&
+        *released < GetKey(entry)) {
+      ReleaseEntry(entry, State::kReleased);
     }
   }
 }
 
-void HeldEventTable::DiscardEvent(DeliveryId id) {
-  if (!IsBuffered(id)) return;
-  Entry& entry = entries_.at(id);
-  ReleaseEntry(entry, State::kReleased);
-  DiscardSuccessors(entry);
+void HeldEventTable::DiscardEvents(const std::vector<DeliveryId>& ids) {
+  for (const DeliveryId id : ids) {
+    if (IsBuffered(id)) ReleaseEntry(entries_.at(id), State::kReleased);
+  }
+  DiscardSuccessors();
 }
 
 void HeldEventTable::DiscardBufferedEvents() {
-  if (is_group_member_) {
-    for (const DeliveryId id : unreturned_ids_) {
-      if (IsBuffered(id)) ReleaseEntry(entries_.at(id), State::kReleased);
-    }
-    return;
-  }
-  // No node has a copy of the table, so the client withdraws them itself.
-  ApplyWithdrawals({.repeated_ids = {unreturned_ids_.begin(), unreturned_ids_.end()}});
+  const std::vector<DeliveryId> ids(unreturned_ids_.begin(), unreturned_ids_.end());
+  if (is_group_member_) return DiscardEvents(ids);
+  ApplyWithdrawals({.repeated_ids = ids});  // No node has a copy of the table.
 }
 
 void HeldEventTable::RecordRollback(const RollbackEvent& rollback) {
@@ -165,7 +157,7 @@ DeliveryReport HeldEventTable::RecordNack(DeliveryId id) {
   Entry& entry = entries_.at(id);
   if (entry.state == State::kReturned) {
     ReleaseEntry(entry, State::kNacked);
-    DiscardSuccessors(entry);
+    DiscardSuccessors();
   }
   return MakeReport({id});
 }

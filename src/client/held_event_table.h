@@ -40,8 +40,8 @@ class HeldEventTable {
   uint64_t discard_count() const { return discard_count_; }
   // Returns false, and does nothing, unless IsBuffered(id).
   bool MarkReturned(DeliveryId id, TimePoint now);
-  // Gives a group member's buffered event back, with the later ones of its name.
-  void DiscardEvent(DeliveryId id);
+  // Gives a group member's buffered events back, with the later ones of their names.
+  void DiscardEvents(const std::vector<DeliveryId>& ids);
   void DiscardBufferedEvents();
   void RecordRollback(const RollbackEvent& rollback);
 
@@ -85,7 +85,8 @@ class HeldEventTable {
   void RemoveUnreturnedId(DeliveryId id);
   // `state` is kNacked or kReleased.
   void ReleaseEntry(Entry& entry, State state);
-  void DiscardSuccessors(const Entry& entry);
+  // Releases the buffered events that follow a nacked or released one of their name.
+  void DiscardSuccessors();
   void RewindName(const InFlightEvent& event);
   DeliveryReport MakeReport(const std::vector<DeliveryId>& changed_ids);
 

@@ -291,10 +291,6 @@ void GroupDispatcher::OnVersionCommitted(const ObjectDescriptor& object, NodeId 
 }
 
 bool GroupDispatcher::OnAcknowledged(std::string_view name, VersionRange range) {
-  if (has_returned_version_) {
-    for (const auto& [id, member] : members_)
-      member->subscriber.ForgetReturnedVersions(name, range);
-  }
   Entry* entry = FindEntry(name);
   if (entry == nullptr) return false;
   Assignment& assignment = entry->second;
@@ -462,9 +458,9 @@ void GroupDispatcher::AddHandover(Entry& entry, Version first_version, Member& m
 bool GroupDispatcher::HasUnfinishedVersions(const Entry& entry, Version end_version) const {
   const std::string& name = entry.first;
   const Subscriber& owner = entry.second.owner->subscriber;
-  const std::optional<VersionEvent> event = has_returned_version_ && owner.FindMissedVersion(name)
-                                                ? owner.FindNextEvent(name)
-                                                : owner.FindFirstUnskippedEvent(name);
+  std::optional<VersionEvent> event = owner.FindFirstUnskippedEvent(name);
+  if (event && event->is_returned && owner.FindMissedVersion(name))
+    event = owner.FindNextEvent(name);
   return IsDeliverable(name, event) && event->version < end_version;
 }
 

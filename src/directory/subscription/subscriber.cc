@@ -181,14 +181,15 @@ bool Subscriber::HasClaim(std::string_view name) const {
   return cursor != cursors_.end() && cursor->second.is_claimed;
 }
 
-void Subscriber::ForgetReturnedVersions(std::string_view name, VersionRange range) {
-  sent_returned_versions_.erase(
-      sent_returned_versions_.lower_bound({std::string(name), range.first}),
-      sent_returned_versions_.upper_bound({std::string(name), range.last}));
+void Subscriber::ForgetReturnedVersions(const std::string& name, VersionRange range) {
+  if (sent_returned_versions_.empty()) return;
+  sent_returned_versions_.erase(sent_returned_versions_.lower_bound({name, range.first}),
+                                sent_returned_versions_.upper_bound({name, range.last}));
 }
 
 void Subscriber::ReportAcknowledgement(AckNotice notice) {
   if (!HasClaim(notice.name)) return;
+  ForgetReturnedVersions(notice.name, {notice.first_version, notice.last_version});
   pending_acks_.push_back(std::move(notice));
   NotifyChange();
 }
@@ -309,6 +310,7 @@ Subscriber::RequestEffects Subscriber::AcceptRequest(FetchEventsRequest request,
       if (cursor == cursors_.end()) continue;
       cursor->second.position = position;
       cursor->second.is_claimed = false;
+      ForgetReturnedVersions(name, {0, std::numeric_limits<Version>::max()});
       cursor->second.is_held = std::ranges::binary_search(request.held_names, name);
       MarkReady(cursor);
       effects.released_names.push_back(name);

@@ -88,7 +88,6 @@ class Subscriber {
   void RequestRelease(std::string_view name, Version max_position);
   // True if the node has been sent an event of `name` since it last released the name.
   bool HasClaim(std::string_view name) const;
-  void ForgetReturnedVersions(std::string_view name, VersionRange range);
   // These four add to the next batch.
   void ReportAcknowledgement(AckNotice notice);
   void ReportWithholding(std::string_view name, bool is_withheld);
@@ -159,6 +158,7 @@ class Subscriber {
   void MarkIdle(CursorMap::iterator cursor);
   // Returns true if the name has no further event.
   bool CollectEvents(CursorMap::iterator cursor, uint64_t& batch_cost, EventBatch& batch);
+  void ForgetReturnedVersions(const std::string& name, VersionRange range);
   void FindUnfinishedVersion(const std::string& name, const std::vector<VersionRange>& ranges);
   // Returns false if acknowledgements remain for the next batch.
   bool CollectNotices(EventBatch& batch);
@@ -194,7 +194,7 @@ class Subscriber {
   std::deque<AckNotice> pending_acks_;
   std::map<std::string, bool> pending_withholdings_;
   std::map<std::string, Version> unfinished_versions_;  // See EventBatch.
-  // The returned versions that it has sent, until they are acknowledged.
+  // The returned versions that it has sent, until they are acknowledged or their names released.
   std::set<std::pair<std::string, Version>> sent_returned_versions_;
   std::vector<VersionRecord> pending_announcements_;
   bool has_new_plan_ = false;

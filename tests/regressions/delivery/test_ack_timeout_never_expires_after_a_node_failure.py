@@ -1,15 +1,4 @@
-"""After the member's node fails, `ack_timeout` never expires for some held events.
-
-Trigger: the member's node fails while the member holds an event that it never acknowledges. Either
-the member has `start="latest"`, or the event is not among the first 16 that it holds of its name.
-The version then stays with the member, unacknowledged, for as long as the member lives.
-
-Cause: the new node learns the held events only from `Subscriber::CollectHeldEvents`
-(src/directory/subscription/subscriber.cc), which runs once and stops at kMaxHeldEventCount = 16. It
-starts at the name's skipped position, and with `start="latest"`,
-`SubscriptionChannel::SetInitialPosition` (src/node/subscription/subscription_channel.cc) reports
-every received version as skipped. A nack of such an event is dropped for the same reason.
-"""
+"""`ack_timeout` covers every held event after the member's node has failed."""
 
 import pytest
 

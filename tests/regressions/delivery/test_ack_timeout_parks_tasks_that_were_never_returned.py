@@ -1,13 +1,4 @@
-"""`ack_timeout` parks tasks that no `poll` has returned, while every task is finished in time.
-
-Trigger: a worker without a node on its host has `ack_timeout=2`, `max_deliveries=1` and no
-`max_in_flight`. Each task takes 0.6 s. The holders pause for 0.25 s during its first poll. It
-closes after five tasks, and the next worker ends without the others.
-
-Cause: while a download stalls, EventStream::ReceiveBesideStalledEvents (src/client/event_stream.cc)
-takes further events, which EventStream::ReturnBufferedEvents never returns. Their `ack_timeout`
-runs from DeliveryTable::RecordDelivery.
-"""
+"""`ack_timeout` does not run for events that wait in the client's buffer."""
 
 import threading
 import time

@@ -1,14 +1,4 @@
-"""Acknowledged events keep counting against `max_in_flight`, with no fault.
-
-Trigger: a member holds the first version of a name, as for a long task in a thread pool, and
-acknowledges later ones. Meanwhile it registers with the shards again, here because another of its
-streams is deleted. Each acknowledgement that commits during that moment takes a slot until the
-first version is acknowledged. `group show` counts it as unacknowledged.
-
-Cause: the notices in `Subscriber::pending_acks_` end with the registration. `Subscriber::AddPage`
-(src/directory/subscription/subscriber.cc) replaces them with one notice that has only the name's
-floor, so the node's `DeliveryTable` never learns of acknowledgements above that.
-"""
+"""An acknowledgement frees its slot of `max_in_flight`, also during a registration."""
 
 import concurrent.futures
 

@@ -1,11 +1,4 @@
-"""After a member has resumed, acknowledging its held events takes quadratic time on its node.
-
-Trigger: a member holds many events, as a training stage does between two checkpoints. It resumes
-after an eviction, a pause or its node's failure, and then acknowledges them.
-
-Cause: `DeliveryTable::RestoreDelivery` (src/node/subscription/delivery_table.cc) gives all restored
-events one sequence number, and `EraseDelivery` searches linearly among the entries with that key.
-"""
+"""Acknowledging held events after a resumption takes linear time on the node."""
 
 import os
 import random

@@ -1,14 +1,4 @@
-"""After a short stall of a download, a busy TCP member keeps tasks that it has never received.
-
-Trigger: a member without a node on its host polls while the holders pause for 0.25 s, which is
-below every failure threshold; a short stall of the network does the same. It receives one task and
-computes. The other tasks stay in its client, and an idle member gets none of them.
-
-Cause: while a download stalls, `EventStream::ReceiveBesideStalledEvents`
-(src/client/event_stream.cc) takes further events and starts their loads.
-`EventStream::ReturnBufferedEvents` then returns nothing if any buffered event has had a load, also
-after that load has finished, and the idle timer does not try again.
-"""
+"""A busy TCP member gives back the events that it buffered during a stalled download."""
 
 import threading
 

@@ -1,13 +1,4 @@
-"""Closing a TCP member parks a task that no `poll` has ever returned.
-
-Trigger: a worker without a node on its host has `max_deliveries=1`. The download of a large task
-stalls, because its holder pauses for 0.5 s. `poll` returns the next, small task, which the worker
-acknowledges before it closes. The large task is parked, and the next worker ends without it.
-
-Cause: EventStream::TakeLoadedEvent (src/client/event_stream.cc) keeps the maximum of the returned
-events' numbers in `returned_event_count_`, but returns events out of order.
-DeliveryTable::ListCertainDeliveries then counts every lower number as a failed delivery.
-"""
+"""Closing a member fails only the events that `poll` has returned."""
 
 import threading
 

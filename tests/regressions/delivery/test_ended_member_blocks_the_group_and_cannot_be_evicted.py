@@ -1,13 +1,4 @@
-"""A member that blocks its group is missing from `group show`, so it cannot be evicted.
-
-Trigger: on a closed stream, a member hands its last task to a thread, and its loop ends. The thread
-hangs. The member keeps the task and every other member waits for it, but `group show` omits the
-member, `status` reports no problem, and `group evict` fails with "not found".
-
-Cause: `SubscriptionFeed::EndSubscription` (src/node/subscription/subscription_feed.cc) calls
-`GroupMember::LeaveAssigner` even if the member stays registered with its shards. Only the assigner
-answers `DescribeGroup` and `EvictMember`.
-"""
+"""`rostrum group show` lists a member that has ended and still holds a task."""
 
 import time
 

@@ -1,11 +1,4 @@
-"""A subscription that continues in a forked child skips the version that the parent has nacked.
-
-Trigger: the only member nacks version 1, forks, and closes its subscription in the parent. The
-child receives versions 2 and 3, and ends normally. Version 1 stays unacknowledged.
-
-Cause: Subscription::Impl (src/client/subscription.cc) keeps `positions_` after the events that Poll
-has returned, for a child's new EventStream. Its Nack does not lower them.
-"""
+"""A subscription that continues in a forked child receives what the parent has nacked."""
 
 from client_programs import run_script
 from consumer_groups import GROUP, PATTERN, start_queue_cluster

@@ -1,12 +1,4 @@
-"""A hung member keeps the waiting versions of a name without a limit, beside an idle member.
-
-Trigger: the group acknowledges the first version of a name that waits on a hung member's node. An
-operator can do that with `rostrum ack`, and so can another member that still held the version after
-a pause. No later version of that name moves, although the hung member has never received one.
-
-Cause: `SubscriptionQueue::ListBacklogOffers` (src/node/subscription/subscription_queue.cc) omits a
-name whose first entry `is_acknowledged`, and only the client's next poll removes that entry.
-"""
+"""A hung member's waiting versions move, also if the first of them is acknowledged."""
 
 import time
 

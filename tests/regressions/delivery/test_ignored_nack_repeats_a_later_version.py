@@ -1,11 +1,4 @@
-"""The nack of an acknowledged event makes the next version arrive twice after a node's restart.
-
-Trigger: the only member receives versions 1 and 2, acknowledges 1, and nacks 1. Its node restarts.
-Version 2, which it still holds, arrives again with a `delivery_count` of 1.
-
-Cause: Subscription::Impl::Nack records the nack whatever the node replies, and
-EventStream::ApplyNacks (src/client/event_stream.cc) lowers the name's position to `version - 1`.
-"""
+"""The nack of an acknowledged event repeats nothing, also after the node's restart."""
 
 from consumer_groups import GROUP, PATTERN, start_queue_cluster
 from events import drain_events

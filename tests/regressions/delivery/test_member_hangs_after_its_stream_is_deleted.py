@@ -1,15 +1,4 @@
-"""A member with `max_in_flight` hangs for good after one of its streams is deleted, with no fault.
-
-Trigger: a stream is deleted while tasks wait on the member's node. The member still receives the
-next one, and its `ack` raises NotFoundError, as documented. That event counts against
-`max_in_flight` from then on, so the loop of task-queues.md neither ends nor receives a task of
-another stream.
-
-Cause: `SubscriptionFeed::AdvanceStartEpoch` (src/node/subscription/subscription_feed.cc) drops the
-deleted stream's patterns, but not its queued events. The shard frees the held events of a deleted
-stream only once, at the registration (`Subscriber::AddPage`), and sends no notice for a refused
-ack.
-"""
+"""A deleted stream's events do not count against `max_in_flight`."""
 
 import contextlib
 

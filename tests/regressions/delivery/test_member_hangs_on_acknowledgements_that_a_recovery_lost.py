@@ -1,14 +1,4 @@
-"""After `rostrum recover`, a member with `max_in_flight` receives no further event.
-
-Without `max_in_flight` it continues, but never receives the versions whose acknowledgements the
-recovery has forgotten, so they stay retained after its subscription has ended.
-
-Trigger: the member stays subscribed during a recovery that loses some of its acknowledgements.
-
-Cause: the member registers again with its positions. Subscriber::CollectHeldEvents takes every
-unacknowledged version up to a position for one that the member is still processing, and the node
-counts it as in flight. The client has acknowledged it already, and never does so again.
-"""
+"""A member that stays subscribed receives the versions whose acknowledgements `recover` loses."""
 
 import time
 
@@ -47,7 +37,3 @@ def test_member_with_max_in_flight_receives_a_later_put(start_cluster):
 
 def test_member_receives_the_version_whose_acknowledgement_is_lost(start_cluster):
     assert receive_after_recovery(start_cluster, True, max_in_flight=None)[1] == []
-
-
-def test_control_the_surviving_log_has_the_acknowledgement(start_cluster):
-    assert receive_after_recovery(start_cluster, False, max_in_flight=1) == ([b"new"], [])

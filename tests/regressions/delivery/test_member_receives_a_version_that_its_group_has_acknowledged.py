@@ -1,12 +1,4 @@
-"""A member receives a version that its group acknowledged earlier, with no fault.
-
-Trigger: any client acknowledges a waiting version, for example to cancel a task, while an earlier
-version of its name is unacknowledged. The member gets a data event for the version, although that
-has retired and a get raises RetiredError.
-
-Cause: `SubscriptionChannel::ApplyBatch` (src/node/subscription/subscription_channel.cc) passes only
-`AckNotice::floor` to `SubscriptionQueue::MarkAcknowledged`, and ignores the notice's own range.
-"""
+"""A member gets no event for a waiting version that its group acknowledges out of order."""
 
 import time
 

@@ -1,12 +1,4 @@
-"""With no fault, a member's `nack` makes it skip nacked versions, which never come again.
-
-Trigger: a member that feeds a thread pool holds several versions of one name, and nacks each. It
-polls once before its last nack.
-
-Cause: IsTakenBack (src/client/event_stream.cc) compares only the name and the event's number, so
-EventStream::ApplyNacks erases the buffered redeliveries of versions below the nacked one. The node
-has taken back only the nacked version and later ones, and counts the others as held for good.
-"""
+"""A nack keeps the buffered repeats of the earlier versions of its name."""
 
 import time
 

@@ -1,15 +1,4 @@
-"""A second nack of one name makes the subscription skip versions, with no fault.
-
-Trigger: a member without `ack_timeout` and `max_deliveries` holds several versions of one name, as
-with a thread pool. It nacks version v, polls, and then nacks the old event of a later version w.
-The repeats of v + 1 .. w - 1 never arrive. The subscription goes on with w and ends normally, and
-those versions stay unacknowledged.
-
-Cause: `EventStream::ApplyNacks` and `IsTakenBack` (src/client/event_stream.cc) erase every buffered
-event of the name, also those below the nacked version, which the node still counts as held. The
-node accepts the outdated nack because `DeliveryTable::TakeBackDeliveries`
-(src/node/subscription/delivery_table.cc) has not raised the `delivery_count` of w.
-"""
+"""Every version from the first nacked one is repeated, whatever further nacks follow."""
 
 import concurrent.futures
 import random

@@ -1,12 +1,4 @@
-"""`event.nack()` in a forked child returns normally and has no effect, with no fault.
-
-Trigger: a worker runs each task in a forked process, which nacks a task that has failed. With
-`max_in_flight=1`, the worker then receives nothing, neither that task nor any other.
-
-Cause: `Subscription::Impl::DetachFromParent` (src/client/subscription.cc) gives the child a new
-`NackList` with subscription id 0. `SubscriptionHandlers::Nack`
-(src/node/session/subscription_handlers.cc) answers an unknown subscription with success.
-"""
+"""A forked child's nack of the parent's event does not succeed without effect."""
 
 import multiprocessing
 

@@ -1,13 +1,4 @@
-"""After a late claim under a new leader, `nack` does not repeat a held task.
-
-Trigger: a shard's leader dies while a member's node pauses for about 0.4 s, below every failure
-threshold. A second member receives the first one's tasks, and exits. The first member then nacks
-them, and none is delivered again. In some runs, `ack_timeout` does not repeat them either.
-
-Cause: GroupDispatcher::ClaimName revokes the late claim. Subscriber::RevokeName
-(src/directory/subscription/subscriber.cc) does not set `may_hold_unclaimed_version_`, so
-CollectHeldEvents does not restore the events in the node's table when the name returns.
-"""
+"""A nack takes effect after a new leader has refused the member's late claim."""
 
 import time
 

@@ -1,18 +1,4 @@
-"""A nack returns normally and has no effect, so the task is never delivered again.
-
-Trigger: the group's only member holds an event, and polls once between a fault and its nack, as
-every member with several events or a thread pool does. The fault is a pause of its process for over
-0.8 s, `rostrum group evict`, or the failure of its node. The version stays unacknowledged, its slot
-in `max_in_flight` stays taken, and the subscription of a closed stream ends without it. The
-single-threaded loop of task-queues.md is affected too: its node pauses, another member receives the
-task and exits, and the first member then nacks it.
-
-Cause: `SubscriptionFeed::Nack` (src/node/subscription/subscription_feed.cc) drops a nack unless
-`DeliveryTable::IsInFlight`, and the client has already resumed with a position beyond the version.
-After a pause or an eviction, `Subscriber::CollectHeldEvents` restores the held event with the count
-of its next delivery, so the client's nack looks outdated. After a node's failure, the table lacks
-the event until the shard has a leader and has assigned the name again.
-"""
+"""A nack takes effect after a pause of the member, its eviction, or its node's failure."""
 
 import signal
 import subprocess

@@ -1,13 +1,4 @@
-"""A `nack` returns normally and does nothing; with `max_in_flight=1` the member hangs for good.
-
-Trigger: a member holds a task while its node pauses for one second, so the task also goes to a
-second member. That one closes (or dies), so the name returns to the first, which then nacks.
-
-Cause: Subscriber::CollectHeldEvents (src/directory/subscription/subscriber.cc) restores the first
-member's delivery with the shard's raised `delivery_count` of 2, and DeliveryTable::AddDelivery
-replaces the node's entry with it. The client's event still has 1, so DeliveryTable::IsInFlight
-(src/node/subscription/delivery_table.cc) takes its nack for that of an earlier delivery.
-"""
+"""A nack takes effect after its task has gone to another member and come back."""
 
 import time
 

@@ -1,15 +1,4 @@
-"""A nacked task is never delivered again, and its group ends normally without having done it.
-
-Trigger: a member without `max_in_flight` holds a task while its node pauses for one second, so the
-task also goes to a second member. The first member nacks it. The second member then closes (or
-dies) without an acknowledgement.
-
-Cause: SubscriptionChannel::ApplyReleases (src/node/subscription/subscription_channel.cc) calls
-DeliveryTable::ForgetName, which keeps the delivery only with `max_in_flight`. So
-SubscriptionFeed::Nack finds nothing in flight and leaves the member's position at the nacked
-version. When the name returns, Subscriber::CollectHeldEvents takes that position to mean that the
-member still processes the version.
-"""
+"""A task that is nacked while another member has it comes back when that member leaves."""
 
 import time
 

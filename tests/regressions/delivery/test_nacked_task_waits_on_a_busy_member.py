@@ -1,13 +1,4 @@
-"""A nacked task waits on a busy member for up to 256 s while the other member is idle.
-
-Trigger: one member is busy with a long task, and the other nacks a task several times. With tasks
-of 2 s, the repeats take 4 s, 16 s and then over 25 s. No fault is needed.
-
-Cause: `GroupDispatcher::MoveReturnedEvents` (src/directory/subscription/group_dispatcher.cc) sends
-a nacked version to the busy member, and counts both that and the move back in `move_count`.
-`SubscriptionQueue::ListBacklogOffers` (src/node/subscription/subscription_queue.cc) doubles the
-wait for each count, up to 8 times.
-"""
+"""A task's wait on a busy member does not grow with its nacks."""
 
 import time
 

@@ -1,14 +1,4 @@
-"""A repeated event has `delivery_count` 1 again, with no failure of a node and no new leader.
-
-Trigger: a member without `ack_timeout` and `max_deliveries` nacks a version while it holds later
-ones of that name. Or any member nacks a `retired` event.
-
-Cause: `DeliveryTable::TakeBackDeliveries` and `ListCertainDeliveries`
-(src/node/subscription/delivery_table.cc) count only the first event of the last poll reply, since
-neither a nack nor a poll says how many events the client has returned.
-`FailedDeliveries::RecordFailure` (src/directory/subscription/failed_deliveries.cc) counts only
-data.
-"""
+"""Each repeated event has a higher `delivery_count`."""
 
 from consumer_groups import GROUP, PATTERN, start_queue_cluster, wait_for_member_counts
 from events import drain_events

@@ -1,15 +1,4 @@
-"""`rostrum group retry` releases a parked version, which is then parked again undelivered.
-
-Trigger: a version is parked by its `ack_timeout`. Later the member's node restarts, or the member
-is paused or evicted. After `group retry`, the member receives nothing. The node counts the version
-as held for another `ack_timeout`, during which `max_in_flight=1` blocks every other task, and then
-records a failed delivery that never happened.
-
-Cause: an expiry moves the position back only on the node (`GroupMember::EnforceAckTimeout`). The
-client resumes with its own, older position (`EventStream::Subscribe`), and
-`Subscriber::CollectHeldEvents` (src/directory/subscription/subscriber.cc) takes every
-unacknowledged version up to that position for one that the client holds.
-"""
+"""`rostrum group retry` delivers an expired task again after the member's node has restarted."""
 
 from consumer_groups import GROUP, PATTERN, show_group, start_queue_cluster
 

@@ -1,13 +1,4 @@
-"""A lost version that has returned is delivered to no member, not even to a new one.
-
-Trigger: a group skips several versions of one name as lost, and a higher one returns first. That is
-the usual order, since a restarted holder verifies the newest version first. A second member
-receives and acknowledges that one. When the lower ones return, the name stays with that member for
-as long as it is open. On a closed stream, the other members do not end meanwhile.
-
-Cause: `Subscriber::FindMissedVersion` (src/directory/subscription/subscriber.cc) takes every
-returned version up to the cursor's `returned_position` for one that the member is still processing.
-"""
+"""Lost versions reach a new member, in whatever order they return."""
 
 import rostrum
 from consumer_groups import GROUP, PATTERN, list_backlog

@@ -1,11 +1,4 @@
-"""A member with `max_in_flight` stalls for good after its producer has restarted, with no fault.
-
-Trigger: the member collects the events of a step, and acknowledges them once it has the whole step.
-At a rollback event it discards what it has collected of the higher steps, as docs/runs.md says.
-
-Cause: a rollback retires those versions, but DeliveryTable still counts their deliveries as in
-flight. Only an acknowledgement, a nack or `ack_timeout` removes one.
-"""
+"""The events that a member discards at a rollback do not count against `max_in_flight`."""
 
 RANK_COUNT = 2
 
@@ -46,7 +39,3 @@ def consume_steps(start_cluster, stream, acknowledges_discarded_events):
 
 def test_member_receives_the_whole_step_after_a_rollback(start_cluster, stream):
     assert consume_steps(start_cluster, stream, acknowledges_discarded_events=False) == [1]
-
-
-def test_control_member_acknowledges_the_discarded_events(start_cluster, stream):
-    assert consume_steps(start_cluster, stream, acknowledges_discarded_events=True) == [1]

@@ -1,14 +1,4 @@
-"""A task of a recreated stream is parked before its first delivery, with no fault.
-
-Trigger: a queue is deleted, created again and filled with the same names, while a worker of the old
-queue is busy. That worker then receives a task of the deleted stream from its node. Its `ack`
-raises NotFoundError, and it exits; a nack or an `ack_timeout` does the same. The failure is counted
-against the new stream's version of that name. The new workers end normally without that task.
-
-Cause: `FailedDelivery` has no epoch. `SubscriberTable::RecordFailures`
-(src/directory/subscription/subscriber_table.cc) relies on `IsDeletedFor(spec, name)`, but
-`SubscriptionFeed::AdvanceStartEpoch` has moved the spec's `start_epoch` past the deletion.
-"""
+"""The failure of a deleted stream's task does not count against the stream's successor."""
 
 import contextlib
 import time

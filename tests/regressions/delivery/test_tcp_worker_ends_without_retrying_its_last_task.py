@@ -1,14 +1,4 @@
-"""The loop of task-queues.md ends after one attempt of a task that it has nacked.
-
-Trigger: a worker without a node on its host downloads the last task of a closed stream, and the
-download stalls for over 50 ms, here because one holder pauses for 0.25 s. The worker nacks the
-task, and its loop ends normally. The task is neither repeated nor parked, and `status` does not
-name it.
-
-Cause: during the stall, `EventStream::ReceiveBesideStalledEvents` (src/client/event_stream.cc)
-polls the node again. `SubscriptionFeed::Poll` takes that for a poll past the member's last event,
-and ends the subscription before the client has returned that event.
-"""
+"""A TCP member does not end while it downloads its last task, so a nack repeats that."""
 
 import threading
 

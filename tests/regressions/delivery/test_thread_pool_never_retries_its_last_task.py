@@ -1,12 +1,4 @@
-"""A member with a thread pool ends while it holds its last task, which is then never retried.
-
-Trigger: the only member of a group passes each task of a closed stream to a thread. Its loop ends
-normally while the task runs, also with `max_in_flight=1`. The nack then succeeds, but the task is
-neither repeated nor parked. No fault is needed.
-
-Cause: SubscriptionFeed::Poll (src/node/subscription/subscription_feed.cc) ends a member that has
-polled past its last event, although the events that it holds can still fail.
-"""
+"""A member with `ack_timeout` does not end while a thread has its last task."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor

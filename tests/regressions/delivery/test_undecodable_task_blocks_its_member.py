@@ -1,13 +1,4 @@
-"""A task that Python cannot decode keeps its slot in `max_in_flight`, so the worker stalls.
-
-Trigger: a C producer puts an array whose dtype and item size disagree. `poll` raises
-InvalidArgumentError once, and returns no event that the worker could acknowledge or nack. With
-`max_in_flight=1`, it then receives none of the other tasks.
-
-Cause: Subscription.poll (python/rostrum/subscription.py) drops the event without a nack.
-"""
-
-import pytest
+"""A task that Python cannot decode does not keep its slot of `max_in_flight`."""
 
 import rostrum
 from client_programs import compile_native_program
@@ -50,6 +41,5 @@ def is_next_task_delivered(start_cluster, dtype):
     return False
 
 
-@pytest.mark.xfail(strict=False)
 def test_next_task_is_delivered_after_an_undecodable_one(start_cluster):
     assert is_next_task_delivered(start_cluster, "<f8")

@@ -333,6 +333,7 @@ TestConsumer& SubscriptionFixture::Subscribe(size_t node_index, std::vector<std:
                       .max_in_flight = request_defaults_.max_in_flight,
                       .max_deliveries = request_defaults_.max_deliveries,
                       .ack_timeout = request_defaults_.ack_timeout};
+  consumer.may_repeat_versions = consumer.request.ack_timeout > 0s;
   consumer.table.emplace(/*is_group_member=*/!consumer.request.group.empty());
   ResumeOnNode(consumer, node_index);
   return consumer;
@@ -404,7 +405,7 @@ Task<bool> SubscriptionFixture::ConsumeBatch(TestConsumer& consumer) {
     EXPECT_TRUE(consumer.table->MarkReturned(first_id + events.size(), loop_.GetTime()));
     EXPECT_EQ(result->objects[events.size()].has_value(), event.kind == EventKind::kData);
     Version& position = positions[event.name];
-    if (event.delivery_count == 1 || consumer.request.ack_timeout == 0s) {
+    if (event.delivery_count == 1 || !consumer.may_repeat_versions) {
       EXPECT_GT(event.version, position) << event.name;
     }
     for (Version skipped = position + 1; skipped < event.version; ++skipped) {

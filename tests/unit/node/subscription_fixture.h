@@ -67,7 +67,8 @@ struct TestConsumer {
   session::SubscribeRequest request;
   std::optional<client::HeldEventTable> table;
   bool acknowledges = true;
-  bool is_stalled = false;  // It begins no poll meanwhile.
+  bool may_repeat_versions = false;  // With a higher `delivery_count`.
+  bool is_stalled = false;           // It begins no poll meanwhile.
   Duration processing_time{};
   double processing_noise = 0;  // The standard deviation of its logarithm.
   // If set, it processes events in a pool of this many threads, and polls meanwhile.

@@ -461,6 +461,40 @@ INSTANTIATE_TEST_SUITE_P(Causes, MovedEventTest,
                          testing::Values(MoveCause::kSuspicion, MoveCause::kLeaderChange,
                                          MoveCause::kNodeChange));
 
+TEST_F(SubscriptionGroupTest, NackRepeatsAnEventThatTheNodeNoLongerTracks) {
+  constexpr size_t kVersionCount = 66'000;
+  StartCluster(4, 1);
+  TestConsumer& member = Subscribe(1, {"a/*"}, "g");
+  member.acknowledges = false;
+  CommitVersion("a/first");
+  PollOnce(member);
+  for (size_t count = 0; count < kVersionCount; ++count) CommitVersion("a/other");
+  while (member.events.size() <= kVersionCount) PollOnce(member);
+  EXPECT_LT(member.table->held_count(), kVersionCount);
+
+  ASSERT_FALSE(Nack(member, {"a/first", 1}));
+  member.table->RecordUntrackedNack(
+      {.name = "a/first", .version = 1, .last_version = 1, .epoch = 1});
+  ASSERT_TRUE(member.table->NeedsResumption());
+  member.may_repeat_versions = true;
+  ResumeOnNode(member, 1);
+  ClearEvents();
+  PollOnce(member);
+  EXPECT_THAT(member.events, ElementsAre(MakeRepeat("a/first", 1)));
+}
+
+TEST_F(SubscriptionGroupTest, NewMemberTakesASkippedBacklogBelowAReturnedVersion) {
+  StartCluster(4, 1);
+  for (int count = 0; count < 2; ++count) CommitVersion("a/0");
+  GetVersion("a/0", 2).kind = EventKind::kLost;
+  StartPolling(Subscribe(1, {"a/*"}, "g", StartPosition::kLatest));
+  loop_.RunFor(1s);
+  ReturnVersion("a/0", 2);
+  StartPolling(Subscribe(2, {"a/*"}, "g"));
+  loop_.RunFor(1s);
+  EXPECT_THAT(consumers_[1].events, ElementsAre(ReceivedEvent{"a/0", 1}, ReceivedEvent{"a/0", 2}));
+}
+
 TEST_F(SubscriptionGroupTest, NewMemberTakesTheBacklogThatTheOwnerHasSkipped) {
   StartCluster(8);
   for (int count = 0; count < 5; ++count) CommitBurst("a", 8);

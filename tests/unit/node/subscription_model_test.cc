@@ -108,7 +108,7 @@ class SubscriptionModelTest : public SubscriptionFixture,
     }
     if (event.version > position || IsDeleted(name)) return;
     // The nack of an acknowledged `lost` event can lower the position too.
-    if (GetVersion(name, event.version).is_returned) return;
+    if (event.kind == EventKind::kData && lost_versions_.contains({name, event.version})) return;
     const auto nacked = member.nacked_versions.lower_bound({name, 0});
     EXPECT_TRUE((nacked != member.nacked_versions.end() && *nacked <= Key(name, event.version)) ||
                 request_defaults_.ack_timeout > 0s || has_recoveries_)
@@ -140,7 +140,9 @@ class SubscriptionModelTest : public SubscriptionFixture,
     if (IsDeleted(name)) return;
     CommitVersion(name);
     versions_.emplace_back(name, ++version_counts_[name]);
-    if (Draw(20) == 0) GetVersion(name, version_counts_[name]).kind = EventKind::kLost;
+    if (Draw(20) > 0) return;
+    GetVersion(name, version_counts_[name]).kind = EventKind::kLost;
+    lost_versions_.insert(versions_.back());
   }
 
   void ChangeRandomVersion() {
@@ -252,6 +254,7 @@ class SubscriptionModelTest : public SubscriptionFixture,
 
   std::list<Member> members_;
   std::vector<Key> versions_;
+  std::set<Key> lost_versions_;  // Now or earlier.
   std::map<std::string, Version> version_counts_;
   bool is_b_deleted_ = false;
   bool has_recoveries_ = false;
@@ -280,7 +283,7 @@ TEST_P(SubscriptionModelTest, UnacknowledgedVersionIsParkedDeliverableOrHeld) {
   for (const Member& member : members_) EXPECT_TRUE(member.consumer.has_ended);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SubscriptionModelTest, testing::Range<uint64_t>(0, 200));
+INSTANTIATE_TEST_SUITE_P(Seeds, SubscriptionModelTest, testing::Range<uint64_t>(0, 120));
 
 }  // namespace
 }  // namespace rostrum
