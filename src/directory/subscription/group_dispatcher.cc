@@ -100,13 +100,18 @@ void GroupDispatcher::ClaimName(Subscriber& subscriber, std::string_view name, B
   if (!subscriber.MatchesName(name)) return;  // Its stream has been deleted.
   Member& member = *members_.at(subscriber.spec().id);
   Entry& entry = AddEntry(name, rate);
-  const Member* owner = entry.second.owner;
-  if (owner != nullptr && owner != &member && owner->subscriber.HasClaim(name)) {
+  if (IsClaimedByAnother(subscriber, name)) {
     subscriber.RevokeName(name);
     return;
   }
   SetTarget(entry.second, &member, rate);
   AssignName(entry, &member);
+}
+
+bool GroupDispatcher::IsClaimedByAnother(const Subscriber& subscriber, std::string_view name) {
+  const Entry* entry = FindEntry(name);
+  const Member* owner = entry == nullptr ? nullptr : entry->second.owner;
+  return owner != nullptr && &owner->subscriber != &subscriber && owner->subscriber.HasClaim(name);
 }
 
 void GroupDispatcher::ExtendClaimPeriod(Duration period) {
@@ -423,6 +428,7 @@ void GroupDispatcher::MoveReturnedEvents(Entry& entry, const NameChange& change)
   };
   Member* member = FindEligibleMember(change.member, name);
   if (!change.member) member = ChooseMember(name, can_take_events);
+  if (!change.failures.empty()) assignment.move_count = 0;  // A client has received it since.
   if (assignment.move_count < UINT8_MAX) ++assignment.move_count;
   if (member == nullptr || !can_take_events(*member)) return;
   if (assignment.target == assignment.owner) SetTarget(assignment, member, assignment.rate);
@@ -452,9 +458,9 @@ void GroupDispatcher::AddHandover(Entry& entry, Version first_version, Member& m
 bool GroupDispatcher::HasUnfinishedVersions(const Entry& entry, Version end_version) const {
   const std::string& name = entry.first;
   const Subscriber& owner = entry.second.owner->subscriber;
-  const std::optional<VersionEvent> event = has_returned_version_ && owner.FindMissedVersion(name)
-                                                ? owner.FindNextEvent(name)
-                                                : owner.FindFirstUnskippedEvent(name);
+  std::optional<VersionEvent> event = owner.FindFirstUnskippedEvent(name);
+  if (event && event->is_returned && owner.FindMissedVersion(name))
+    event = owner.FindNextEvent(name);
   return IsDeliverable(name, event) && event->version < end_version;
 }
 
@@ -559,8 +565,7 @@ GroupDispatcher::Member* GroupDispatcher::ChooseMember(
     Member& member = *(entry++)->second;
     if (member.has_ended || (filter && !filter(member))) continue;
     // A member that has resumed may be processing the backlog, which another would repeat.
-    const std::tuple key(RankSkippedBacklog(member, name),
-                         !member.subscriber.HoldsUnclaimedVersion(name),
+    const std::tuple key(RankSkippedBacklog(member, name), !member.subscriber.HoldsVersion(name),
                          -ComputeRendezvousScore(name_hash, member.subscriber));
     if (best_member == nullptr || key < best_key) {
       best_member = &member;

@@ -1,15 +1,4 @@
-"""After the member's node fails, `ack_timeout` never expires for some held events.
-
-Trigger: the member's node fails while the member holds an event that it never acknowledges. Either
-the member has `start="latest"`, or the event is not among the first 16 that it holds of its name.
-The version then stays with the member, unacknowledged, for as long as the member lives.
-
-Cause: the new node learns the held events only from `Subscriber::CollectHeldEvents`
-(src/directory/subscription/subscriber.cc), which runs once and stops at kMaxHeldEventCount = 16. It
-starts at the name's skipped position, and with `start="latest"`,
-`SubscriptionChannel::SetInitialPosition` (src/node/subscription/subscription_channel.cc) reports
-every received version as skipped. A nack of such an event is dropped for the same reason.
-"""
+"""`ack_timeout` covers every held event after the member's node has failed."""
 
 import pytest
 
@@ -34,7 +23,6 @@ def poll_for_expired_event(start_cluster, start, version_count, kills_node):
     return event and event.version
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize(("start", "version_count"), [("latest", 1), ("earliest", 17)])
 def test_held_event_expires_after_a_node_failure(start_cluster, start, version_count):
     version = poll_for_expired_event(start_cluster, start, version_count, kills_node=True)

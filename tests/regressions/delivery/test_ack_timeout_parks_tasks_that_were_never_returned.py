@@ -1,18 +1,7 @@
-"""`ack_timeout` parks tasks that no `poll` has returned, while every task is finished in time.
-
-Trigger: a worker without a node on its host has `ack_timeout=2`, `max_deliveries=1` and no
-`max_in_flight`. Each task takes 0.6 s. The holders pause for 0.25 s during its first poll. It
-closes after five tasks, and the next worker ends without the others.
-
-Cause: while a download stalls, EventStream::ReceiveBesideStalledEvents (src/client/event_stream.cc)
-takes further events, which EventStream::ReturnBufferedEvents never returns. Their `ack_timeout`
-runs from DeliveryTable::RecordDelivery.
-"""
+"""`ack_timeout` does not run for events that wait in the client's buffer."""
 
 import threading
 import time
-
-import pytest
 
 from consumer_groups import GROUP, PATTERN, start_queue_cluster, wait_for_queued_count
 
@@ -46,6 +35,5 @@ def list_unreceived_tasks(start_cluster, pause_seconds):
     return sorted(set(TASK_NAMES) - received_names)
 
 
-@pytest.mark.xfail(strict=False)
 def test_every_task_reaches_a_worker_after_a_stalled_download(start_cluster):
     assert list_unreceived_tasks(start_cluster, pause_seconds=0.25) == []

@@ -1,17 +1,8 @@
-"""After a member has resumed, acknowledging its held events takes quadratic time on its node.
-
-Trigger: a member holds many events, as a training stage does between two checkpoints. It resumes
-after an eviction, a pause or its node's failure, and then acknowledges them.
-
-Cause: `DeliveryTable::RestoreDelivery` (src/node/subscription/delivery_table.cc) gives all restored
-events one sequence number, and `EraseDelivery` searches linearly among the entries with that key.
-"""
+"""Acknowledging held events after a resumption takes linear time on the node."""
 
 import os
 import random
 from pathlib import Path
-
-import pytest
 
 from consumer_groups import GROUP, PATTERN, show_group, start_queue_cluster, wait_for_member_counts
 
@@ -43,6 +34,5 @@ def measure_node_cpu_seconds(start_cluster, evicts_member):
         return read_cpu_seconds(node.pid) - start_seconds
 
 
-@pytest.mark.xfail(strict=False)
 def test_acks_take_linear_time_after_a_resumption(start_cluster):
     assert measure_node_cpu_seconds(start_cluster, evicts_member=True) < MAX_CPU_SECONDS

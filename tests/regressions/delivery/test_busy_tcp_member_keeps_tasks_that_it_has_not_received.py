@@ -1,18 +1,6 @@
-"""After a short stall of a download, a busy TCP member keeps tasks that it has never received.
-
-Trigger: a member without a node on its host polls while the holders pause for 0.25 s, which is
-below every failure threshold; a short stall of the network does the same. It receives one task and
-computes. The other tasks stay in its client, and an idle member gets none of them.
-
-Cause: while a download stalls, `EventStream::ReceiveBesideStalledEvents`
-(src/client/event_stream.cc) takes further events and starts their loads.
-`EventStream::ReturnBufferedEvents` then returns nothing if any buffered event has had a load, also
-after that load has finished, and the idle timer does not try again.
-"""
+"""A busy TCP member gives back the events that it buffered during a stalled download."""
 
 import threading
-
-import pytest
 
 from consumer_groups import GROUP, PATTERN, start_queue_cluster, wait_for_member_counts
 from events import drain_events
@@ -38,6 +26,5 @@ def count_tasks_of_idle_member(start_cluster, pause_seconds):
             return len(drain_events(idle_member, idle_timeout=10, should_ack=True))
 
 
-@pytest.mark.xfail(strict=False)
 def test_idle_member_takes_the_other_tasks_after_a_stalled_download(start_cluster):
     assert count_tasks_of_idle_member(start_cluster, pause_seconds=0.25) == TASK_COUNT - 1

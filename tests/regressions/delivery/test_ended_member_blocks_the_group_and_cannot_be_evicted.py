@@ -1,17 +1,6 @@
-"""A member that blocks its group is missing from `group show`, so it cannot be evicted.
-
-Trigger: on a closed stream, a member hands its last task to a thread, and its loop ends. The thread
-hangs. The member keeps the task and every other member waits for it, but `group show` omits the
-member, `status` reports no problem, and `group evict` fails with "not found".
-
-Cause: `SubscriptionFeed::EndSubscription` (src/node/subscription/subscription_feed.cc) calls
-`GroupMember::LeaveAssigner` even if the member stays registered with its shards. Only the assigner
-answers `DescribeGroup` and `EvictMember`.
-"""
+"""`rostrum group show` lists a member that has ended and still holds a task."""
 
 import time
-
-import pytest
 
 from consumer_groups import GROUP, PATTERN, show_group, start_queue_cluster
 
@@ -32,6 +21,5 @@ def count_listed_unacknowledged_events(start_cluster, polls_until_end):
             return sum(member["unacknowledged"] for member in show_group(cluster)["members"])
 
 
-@pytest.mark.xfail(strict=False)
 def test_show_lists_an_ended_member_that_holds_a_task(start_cluster):
     assert count_listed_unacknowledged_events(start_cluster, polls_until_end=True) == 1

@@ -1,13 +1,4 @@
-"""A subscription that continues in a forked child skips the version that the parent has nacked.
-
-Trigger: the only member nacks version 1, forks, and closes its subscription in the parent. The
-child receives versions 2 and 3, and ends normally. Version 1 stays unacknowledged.
-
-Cause: Subscription::Impl (src/client/subscription.cc) keeps `positions_` after the events that Poll
-has returned, for a child's new EventStream. Its Nack does not lower them.
-"""
-
-import pytest
+"""A subscription that continues in a forked child receives what the parent has nacked."""
 
 from client_programs import run_script
 from consumer_groups import GROUP, PATTERN, start_queue_cluster
@@ -48,6 +39,5 @@ def list_versions_after_nack(start_cluster, forks):
     return run_script(cluster, SCRIPT, forks=forks)
 
 
-@pytest.mark.xfail(strict=False)
 def test_child_continues_from_the_nacked_version(start_cluster):
     assert list_versions_after_nack(start_cluster, forks=True) == [1, 2, 3]

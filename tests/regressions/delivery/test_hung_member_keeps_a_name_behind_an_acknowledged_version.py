@@ -1,16 +1,6 @@
-"""A hung member keeps the waiting versions of a name without a limit, beside an idle member.
-
-Trigger: the group acknowledges the first version of a name that waits on a hung member's node. An
-operator can do that with `rostrum ack`, and so can another member that still held the version after
-a pause. No later version of that name moves, although the hung member has never received one.
-
-Cause: `SubscriptionQueue::ListBacklogOffers` (src/node/subscription/subscription_queue.cc) omits a
-name whose first entry `is_acknowledged`, and only the client's next poll removes that entry.
-"""
+"""A hung member's waiting versions move, also if the first of them is acknowledged."""
 
 import time
-
-import pytest
 
 from consumer_groups import (
     GROUP,
@@ -38,7 +28,6 @@ def receive_beside_hung_member(start_cluster, acknowledges_first_version):
             return list_versions_of(drain_events(idle_member, idle_timeout=15, should_ack=True))
 
 
-@pytest.mark.xfail(strict=False)
 def test_idle_member_takes_the_versions_behind_an_acknowledged_one(start_cluster):
     versions = receive_beside_hung_member(start_cluster, acknowledges_first_version=True)
     assert versions == [("task/0", 2), ("task/0", 3)]

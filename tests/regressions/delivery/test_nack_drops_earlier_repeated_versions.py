@@ -1,22 +1,9 @@
-"""A second nack of one name makes the subscription skip versions, with no fault.
-
-Trigger: a member without `ack_timeout` and `max_deliveries` holds several versions of one name, as
-with a thread pool. It nacks version v, polls, and then nacks the old event of a later version w.
-The repeats of v + 1 .. w - 1 never arrive. The subscription goes on with w and ends normally, and
-those versions stay unacknowledged.
-
-Cause: `EventStream::ApplyNacks` and `IsTakenBack` (src/client/event_stream.cc) erase every buffered
-event of the name, also those below the nacked version, which the node still counts as held. The
-node accepts the outdated nack because `DeliveryTable::TakeBackDeliveries`
-(src/node/subscription/delivery_table.cc) has not raised the `delivery_count` of w.
-"""
+"""Every version from the first nacked one is repeated, whatever further nacks follow."""
 
 import concurrent.futures
 import random
 import threading
 import time
-
-import pytest
 
 from consumer_groups import (
     GROUP,
@@ -47,7 +34,6 @@ def receive_after_nacks(start_cluster, nacks_later_version):
     return [event.version for event in repeated_events]
 
 
-@pytest.mark.xfail(strict=False)
 def test_every_later_version_is_repeated_after_two_nacks(start_cluster):
     versions = receive_after_nacks(start_cluster, nacks_later_version=True)
     assert sorted(set(versions)) == [96, 97, 98, 99, 100], f"the repeats have a gap: {versions}"
@@ -81,6 +67,5 @@ def run_thread_pool(start_cluster, fails_first_attempts):
     return list_backlog(client)
 
 
-@pytest.mark.xfail(strict=False)
 def test_thread_pool_finishes_every_task_that_fails_once(start_cluster):
     assert run_thread_pool(start_cluster, fails_first_attempts=True) == []

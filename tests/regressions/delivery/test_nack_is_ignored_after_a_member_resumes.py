@@ -1,18 +1,4 @@
-"""A nack returns normally and has no effect, so the task is never delivered again.
-
-Trigger: the group's only member holds an event, and polls once between a fault and its nack, as
-every member with several events or a thread pool does. The fault is a pause of its process for over
-0.8 s, `rostrum group evict`, or the failure of its node. The version stays unacknowledged, its slot
-in `max_in_flight` stays taken, and the subscription of a closed stream ends without it. The
-single-threaded loop of task-queues.md is affected too: its node pauses, another member receives the
-task and exits, and the first member then nacks it.
-
-Cause: `SubscriptionFeed::Nack` (src/node/subscription/subscription_feed.cc) drops a nack unless
-`DeliveryTable::IsInFlight`, and the client has already resumed with a position beyond the version.
-After a pause or an eviction, `Subscriber::CollectHeldEvents` restores the held event with the count
-of its next delivery, so the client's nack looks outdated. After a node's failure, the table lacks
-the event until the shard has a leader and has assigned the name again.
-"""
+"""A nack takes effect after a pause of the member, its eviction, or its node's failure."""
 
 import signal
 import subprocess
@@ -53,7 +39,6 @@ def run_paused_member(start_cluster, pause_seconds):
         return member.communicate("\n", timeout=60)[0].strip()
 
 
-@pytest.mark.xfail(strict=False)
 def test_nack_repeats_the_task_after_a_pause_of_the_member(start_cluster):
     assert run_paused_member(start_cluster, pause_seconds=4) == "repeated"
 
@@ -77,7 +62,6 @@ def list_unrepeated_tasks(start_cluster, fault):
     return sorted(set(list_versions_of(events)) - set(list_versions_of(repeated_events)))
 
 
-@pytest.mark.xfail(strict=False)
 @pytest.mark.parametrize("fault", ["node_failure", "eviction"])
 def test_nack_repeats_every_task_after_a_fault(start_cluster, fault):
     assert list_unrepeated_tasks(start_cluster, fault) == []
@@ -102,6 +86,5 @@ def poll_after_return_of_task(start_cluster, pauses_node):
         return subscription.poll(10)
 
 
-@pytest.mark.xfail(strict=False)
 def test_nack_repeats_a_task_that_another_member_has_left(start_cluster):
     assert poll_after_return_of_task(start_cluster, pauses_node=True) is not None

@@ -1,16 +1,4 @@
-"""A repeated event has `delivery_count` 1 again, with no failure of a node and no new leader.
-
-Trigger: a member without `ack_timeout` and `max_deliveries` nacks a version while it holds later
-ones of that name. Or any member nacks a `retired` event.
-
-Cause: `DeliveryTable::TakeBackDeliveries` and `ListCertainDeliveries`
-(src/node/subscription/delivery_table.cc) count only the first event of the last poll reply, since
-neither a nack nor a poll says how many events the client has returned.
-`FailedDeliveries::RecordFailure` (src/directory/subscription/failed_deliveries.cc) counts only
-data.
-"""
-
-import pytest
+"""Each repeated event has a higher `delivery_count`."""
 
 from consumer_groups import GROUP, PATTERN, start_queue_cluster, wait_for_member_counts
 from events import drain_events
@@ -32,7 +20,6 @@ def list_repeats_with_count_one(start_cluster, **subscribe_options):
     return [event.version for event in repeated_events if event.delivery_count == 1]
 
 
-@pytest.mark.xfail(strict=False)
 def test_every_repeat_after_a_nack_has_a_higher_count(start_cluster):
     assert list_repeats_with_count_one(start_cluster) == []
 
@@ -51,6 +38,5 @@ def list_counts_of_nacked_event(start_cluster, is_retired):
     return counts
 
 
-@pytest.mark.xfail(strict=False)
 def test_nack_raises_the_count_of_a_retired_event(start_cluster):
     assert list_counts_of_nacked_event(start_cluster, is_retired=True) == [1, 2, 3]

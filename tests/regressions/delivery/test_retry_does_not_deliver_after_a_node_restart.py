@@ -1,17 +1,4 @@
-"""`rostrum group retry` releases a parked version, which is then parked again undelivered.
-
-Trigger: a version is parked by its `ack_timeout`. Later the member's node restarts, or the member
-is paused or evicted. After `group retry`, the member receives nothing. The node counts the version
-as held for another `ack_timeout`, during which `max_in_flight=1` blocks every other task, and then
-records a failed delivery that never happened.
-
-Cause: an expiry moves the position back only on the node (`GroupMember::EnforceAckTimeout`). The
-client resumes with its own, older position (`EventStream::Subscribe`), and
-`Subscriber::CollectHeldEvents` (src/directory/subscription/subscriber.cc) takes every
-unacknowledged version up to that position for one that the client holds.
-"""
-
-import pytest
+"""`rostrum group retry` delivers an expired task again after the member's node has restarted."""
 
 from consumer_groups import GROUP, PATTERN, show_group, start_queue_cluster
 
@@ -34,6 +21,5 @@ def poll_after_retry(start_cluster, restarts_node):
     return event and (event.name, event.delivery_count)
 
 
-@pytest.mark.xfail(strict=False)
 def test_retry_delivers_the_version_after_a_node_restart(start_cluster):
     assert poll_after_retry(start_cluster, restarts_node=True) == ("task/0", 1)

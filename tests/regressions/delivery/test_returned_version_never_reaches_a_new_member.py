@@ -1,15 +1,4 @@
-"""A lost version that has returned is delivered to no member, not even to a new one.
-
-Trigger: a group skips several versions of one name as lost, and a higher one returns first. That is
-the usual order, since a restarted holder verifies the newest version first. A second member
-receives and acknowledges that one. When the lower ones return, the name stays with that member for
-as long as it is open. On a closed stream, the other members do not end meanwhile.
-
-Cause: `Subscriber::FindMissedVersion` (src/directory/subscription/subscriber.cc) takes every
-returned version up to the cursor's `returned_position` for one that the member is still processing.
-"""
-
-import pytest
+"""Lost versions reach a new member, in whatever order they return."""
 
 import rostrum
 from consumer_groups import GROUP, PATTERN, list_backlog
@@ -62,7 +51,6 @@ def list_backlog_after_restart(start_cluster, has_member_during_restart):
             return list_backlog(client)
 
 
-@pytest.mark.xfail(strict=False)
 def test_new_member_receives_the_versions_of_a_restarted_holder(start_cluster):
     assert list_backlog_after_restart(start_cluster, has_member_during_restart=True) == []
 
@@ -89,6 +77,5 @@ def receive_last_returned_version(start_cluster, return_order):
     return event and event.version
 
 
-@pytest.mark.xfail(strict=False)
 def test_new_member_receives_a_version_that_returns_after_a_higher_one(start_cluster):
     assert receive_last_returned_version(start_cluster, return_order=(2, 1)) == 1

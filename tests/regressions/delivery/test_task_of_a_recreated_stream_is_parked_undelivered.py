@@ -1,19 +1,7 @@
-"""A task of a recreated stream is parked before its first delivery, with no fault.
-
-Trigger: a queue is deleted, created again and filled with the same names, while a worker of the old
-queue is busy. That worker then receives a task of the deleted stream from its node. Its `ack`
-raises NotFoundError, and it exits; a nack or an `ack_timeout` does the same. The failure is counted
-against the new stream's version of that name. The new workers end normally without that task.
-
-Cause: `FailedDelivery` has no epoch. `SubscriberTable::RecordFailures`
-(src/directory/subscription/subscriber_table.cc) relies on `IsDeletedFor(spec, name)`, but
-`SubscriptionFeed::AdvanceStartEpoch` has moved the spec's `start_epoch` past the deletion.
-"""
+"""The failure of a deleted stream's task does not count against the stream's successor."""
 
 import contextlib
 import time
-
-import pytest
 
 import rostrum
 from consumer_groups import GROUP, PATTERN, start_queue_cluster, wait_for_member_counts
@@ -51,7 +39,6 @@ def consume_recreated_queue(start_cluster, old_worker_polls_again):
     return sorted(deliveries)
 
 
-@pytest.mark.xfail(strict=False)
 def test_new_worker_receives_every_task_of_the_recreated_stream(start_cluster):
     deliveries = consume_recreated_queue(start_cluster, old_worker_polls_again=True)
     assert deliveries == [(name, 1) for name in NAMES]

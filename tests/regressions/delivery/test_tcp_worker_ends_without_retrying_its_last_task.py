@@ -1,18 +1,6 @@
-"""The loop of task-queues.md ends after one attempt of a task that it has nacked.
-
-Trigger: a worker without a node on its host downloads the last task of a closed stream, and the
-download stalls for over 50 ms, here because one holder pauses for 0.25 s. The worker nacks the
-task, and its loop ends normally. The task is neither repeated nor parked, and `status` does not
-name it.
-
-Cause: during the stall, `EventStream::ReceiveBesideStalledEvents` (src/client/event_stream.cc)
-polls the node again. `SubscriptionFeed::Poll` takes that for a poll past the member's last event,
-and ends the subscription before the client has returned that event.
-"""
+"""A TCP member does not end while it downloads its last task, so a nack repeats that."""
 
 import threading
-
-import pytest
 
 from consumer_groups import GROUP, PATTERN, start_queue_cluster, wait_for_member_counts
 
@@ -37,7 +25,6 @@ def count_attempts(start_cluster, pause_seconds, holder_index):
     return attempt_count
 
 
-@pytest.mark.xfail(strict=False)
 def test_last_task_is_repeated_after_a_stalled_download(start_cluster):
     # Either holder can be the download's first source.
     attempt_counts = [count_attempts(start_cluster, 0.25, index) for index in (0, 1)]
