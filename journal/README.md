@@ -9,6 +9,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Coroutines over abstract I/O, and reflected structs as schemas](runtime-and-encoding.md)
 - [The event loop and RPC](event-loop-and-rpc.md)
 - [Stored formats that can grow](stored-formats.md)
+- [Nothing that is written may be unreadable](stored-sizes.md)
 - [Copying and checksumming](copy-path.md)
 - [The latency of a small hand-off](small-object-latency.md)
 
@@ -60,6 +61,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [One assigner, and versions that choose their member](group-assigner.md)
 - [Acknowledgements in batches](batched-acknowledgements.md)
 - [Keeping pollers away from a shard](pollers.md)
+- [One table of a member's held events](held-event-table.md)
 - [The assigner follows each transfer's progress](transfer-progress.md)
 - [The tail behind a lossy link](lossy-link-tail.md)
 
@@ -68,6 +70,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Runs](runs.md)
 - [Silence never retires data](final-losses.md)
 - [A run with more names than its `name_count`](excess-names.md)
+- [The library retires no unread step on an inference](step-conservation.md)
 - [Wrong answers at the edges of runs](run-corrections.md)
 - [Checkpoints: the cut, the pins and the restore](checkpoints.md)
 
@@ -91,6 +94,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Where puts lose time during a stall](spill-put-latency.md)
 - [Logs in RAM, and spill on a shared filesystem](spill-directory.md)
 - [Reading a backlog back](read-back.md)
+- [Reads under overload](reads-under-overload.md)
 - [Overflow to idle nodes](overflow.md)
 - [Admission that lets a full space drain](admission.md)
 - [Reserves for every resource, and the flush onto small disks](full-space.md)
@@ -131,11 +135,13 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [Which batches a commit acknowledges](prefetched-batches.md)
 - [The caller names the trained batches](explicit-batch-ids.md)
 - [A dataset's cost must not grow with its backlog](dataset-backlog.md)
+- [The dataset's steps](dataset-steps.md)
 - [A client's resident set](client-resident-set.md)
 - [Reading small objects in batches](batched-reads.md)
 - [Selections: the holder verifies and gathers](selections.md)
 - [Steps and global arrays](steps-and-global-arrays.md)
 - [The ADIOS2 engine](adios2-engine.md)
+- [What an ADIOS2 writer's Open may retire](adios2-open-and-unread-steps.md)
 
 ## Launching (`launch`)
 
@@ -143,6 +149,8 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [A portable wheel](portable-wheel.md)
 - [One Slurm step per host, and no srun](slurm-steps.md)
 - [`rostrum run` and its standby](run-supervision.md)
+- [Private directories and trusted files](private-directories.md)
+- [Records name their process](records-name-their-process.md)
 
 ## Measurements (`bench`)
 

@@ -81,10 +81,13 @@ def test_version_outlives_its_producer_and_the_producers_node(start_cluster, sta
 
 
 def test_put_is_refused_when_only_one_failure_domain_has_capacity(create_cluster, start_run):
-    cluster = create_cluster(4, rack_count=3, ram="16MB", disk="4MB")
-    for name in ("n0", "n3"):  # Rack r0.
-        cluster.get_node(name).options |= {"ram": "128MB", "disk": "256MB"}
+    cluster = create_cluster(6, rack_count=3, ram="128MB", disk="256MB")
+    for name in ("n1", "n2"):  # The nodes that remain of racks r1 and r2.
+        cluster.get_node(name).options |= {"ram": "16MB", "disk": "4MB"}
     run = start_run(cluster.start())
+    for name in ("n4", "n5"):
+        run.inject_fault("kill", [cluster.get_node(name)])
+        run.wait_for_repair()
     client = run.connect(cluster.get_node("n0"), timeout=2)
     check_result(client.put(LARGE_NAME, step=1), "backpressure")
     check_result(client.get(LARGE_NAME), "not_found")

@@ -36,6 +36,6 @@ def check_consumer_finishes(start_cluster, has_failure):
         client.ack("snapshot/0", version, group="analysis")
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.xfail(reason="admission counts what repair has added")
 def test_consumer_drains_a_full_space_after_a_repair(start_cluster):
     check_consumer_finishes(start_cluster, has_failure=True)

@@ -41,6 +41,6 @@ def check_capacity_after_replacement(start_cluster, ram):
     )
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.xfail(reason="rebalancing ignores durable bytes")
 def test_replaced_node_fills_again_if_the_disk_is_the_limit(start_cluster):
     check_capacity_after_replacement(start_cluster, ram="128MiB")

@@ -24,6 +24,6 @@ def fill_space_and_check_repair(create_cluster, disk_of_small_node):
         check_repair_after_failure(cluster, cluster.nodes[0])
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.xfail(reason="the map has --disk, not the free space")
 def test_space_is_repaired_if_a_filesystem_is_smaller_than_its_disk_option(create_cluster):
     fill_space_and_check_repair(create_cluster, "256MiB")

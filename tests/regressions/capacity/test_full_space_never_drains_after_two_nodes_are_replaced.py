@@ -38,6 +38,6 @@ def check_output_after_replacements(start_cluster, keeps_names):
     assert error is None, f"the next stage cannot put its first output: {error}"
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.xfail(reason="a new node starts with its reserve used")
 def test_next_stage_can_put_after_replacements_with_new_names(start_cluster):
     check_output_after_replacements(start_cluster, keeps_names=False)

@@ -37,7 +37,7 @@ def start_with_keep_last(start_cluster):
     return cluster, client
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.xfail(reason="a replacing put need not fit its growth")
 def test_space_is_repaired_after_versions_have_grown(start_cluster):
     cluster, client = start_with_keep_last(start_cluster)
     names, size = NAMES, 12 * MIB

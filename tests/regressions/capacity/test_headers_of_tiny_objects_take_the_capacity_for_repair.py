@@ -23,6 +23,6 @@ def fill_space_and_check_repair(start_cluster, name_length):
     check_repair_after_failure(cluster, cluster.nodes[2])
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.xfail(reason="admission ignores the headers on disk")
 def test_space_is_repaired_if_names_are_as_long_as_objects(start_cluster):
     fill_space_and_check_repair(start_cluster, name_length=1000)

@@ -42,7 +42,7 @@ def check_steps_continue_after_failure(start_cluster, **retention):
     put_steps(range(20, 30))
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.xfail(reason="admission counts what repair has added")
 @pytest.mark.parametrize(
     "retention",
     [{"keep_steps": RETAINED_COUNT}, {"keep_last": RETAINED_COUNT, "min_age": 0.1}],

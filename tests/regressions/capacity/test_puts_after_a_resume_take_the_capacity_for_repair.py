@@ -36,7 +36,7 @@ def resume_full_space(create_cluster):
     return cluster
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.xfail(reason="admission ignores the unscanned files")
 def test_space_is_repaired_after_puts_during_the_scan(create_cluster):
     cluster = resume_full_space(create_cluster)
     fill_space(cluster.connect("n0"), NAMES, OBJECT_SIZE)

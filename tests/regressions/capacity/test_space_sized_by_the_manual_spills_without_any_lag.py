@@ -56,7 +56,7 @@ def measure_spilled_share(start_cluster, member_count):
     return written_bytes / (NODE_COUNT * STEP_COUNT * OBJECT_BYTES)
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.xfail(reason="the members' nodes hold most replicas")
 def test_little_spills_while_three_members_keep_up(start_cluster):
     assert measure_spilled_share(start_cluster, member_count=3) < MAX_SPILLED_SHARE, (
         "--ram follows the sizing rule and the group never lags, so nothing should spill"

@@ -25,6 +25,6 @@ def check_names_follow_their_puts(result):
     )
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.xfail(reason="a withheld name is overdue")
 def test_name_follows_its_put(create_cluster, shape_network):
     check_names_follow_their_puts(run_stall_with_new_members(create_cluster, shape_network, 3))

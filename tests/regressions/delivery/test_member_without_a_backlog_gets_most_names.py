@@ -26,6 +26,6 @@ def check_name_counts(result):
     )
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.xfail(reason="a version that has arrived counts for no member")
 def test_member_gets_twice_the_mean_number_of_names(create_cluster, shape_network):
     check_name_counts(run_stall_with_new_members(create_cluster, shape_network, 3))

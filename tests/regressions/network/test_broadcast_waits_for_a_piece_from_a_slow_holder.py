@@ -38,7 +38,7 @@ def measure_slowest_get(create_cluster, shape_network, reader_count):
         return max(pool.map(get_object, nodes[:reader_count]))
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.xfail(reason="a holder's piece is never abandoned")
 @pytest.mark.tmpfs
 def test_broadcast_leaves_a_slow_holder(create_cluster, shape_network):
     assert measure_slowest_get(create_cluster, shape_network, reader_count=6) < MAX_SECONDS

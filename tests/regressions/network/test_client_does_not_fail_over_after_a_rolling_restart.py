@@ -31,6 +31,6 @@ def check_client_fails_over(create_cluster, connects_before_restarts):
     assert error is None, f"one failure after `survivable_failures` was 1: {error}"
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.xfail(reason="the failover nodes are never refreshed", strict=True)
 def test_client_fails_over_after_a_rolling_restart(create_cluster):
     check_client_fails_over(create_cluster, connects_before_restarts=True)

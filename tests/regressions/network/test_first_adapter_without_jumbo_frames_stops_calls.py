@@ -43,7 +43,7 @@ def run_calls(create_cluster, shape_network, adapter_index, faulty_node_count):
     return None
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.xfail(reason="the handshake has only small packets")
 @pytest.mark.tmpfs
 @pytest.mark.parametrize("faulty_node_count", [1, 5], ids=["one_port", "whole_rail"])
 def test_calls_use_the_second_adapter(create_cluster, shape_network, faulty_node_count):

@@ -67,7 +67,7 @@ def run_analysis_through_outage(create_cluster, shape_network, directory, has_co
     return error
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.xfail(reason="an isolated controller declares deaths")
 def test_consumer_on_the_minority_side_gets_no_lost_error(create_cluster, shape_network, tmp_path):
     error = run_analysis_through_outage(create_cluster, shape_network, tmp_path, True)
     assert error is None, "a client that reaches 4 of 9 failure domains must wait, and not fail"

@@ -27,6 +27,6 @@ def check_seed_rejoins(create_cluster, seed_count):
     assert seed.get_status()["state"] == "up", cluster.get_status()["problems"]
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.xfail(reason="the node knows no endpoint of a peer", strict=True)
 def test_restarted_seed_rejoins(create_cluster):
     check_seed_rejoins(create_cluster, seed_count=1)

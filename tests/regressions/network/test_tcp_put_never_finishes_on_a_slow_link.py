@@ -32,7 +32,7 @@ def run_put(create_cluster, shape_network, bytes_per_second, **settings):
         return measure_call(client.put, "snapshot", payload, timeout=TIMEOUT)[1]
 
 
-@pytest.mark.xfail(strict=False)
+@pytest.mark.xfail(reason="the session ignores the upload's progress")
 @pytest.mark.tmpfs
 def test_put_finishes_on_a_slow_link(create_cluster, shape_network):
     assert run_put(create_cluster, shape_network, SLOW_LINK_RATE) is None
