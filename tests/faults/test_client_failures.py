@@ -15,6 +15,7 @@ from arena_search import has_bytes
 from harness import make_environment, spawn_process, wait_until
 from payloads import sum_node_field
 from recording_client import LARGE_NAME, check_result, generate_payload
+from versions import wait_for_protection
 
 
 class ClientProcess:
@@ -87,7 +88,7 @@ def test_put_is_refused_when_only_one_failure_domain_has_capacity(create_cluster
     run = start_run(cluster.start())
     for name in ("n4", "n5"):
         run.inject_fault("kill", [cluster.get_node(name)])
-        run.wait_for_repair()
+        wait_for_protection(cluster, run.faults)
     client = run.connect(cluster.get_node("n0"), timeout=2)
     check_result(client.put(LARGE_NAME, step=1), "backpressure")
     check_result(client.get(LARGE_NAME), "not_found")
