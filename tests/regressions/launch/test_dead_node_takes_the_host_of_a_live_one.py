@@ -1,6 +1,6 @@
 """After SIGKILL, `up` gives the hosts to the live members, and not to a replaced node."""
 
-import time
+import json
 
 import pytest
 
@@ -18,7 +18,8 @@ def check_resumed_nodes(site, ends_with_sigkill):
     get_host(site, "h4").run("rostrum", "node", "--stop")
     wait_until(lambda: "1 dead" in site.login.run("rostrum", "status").stdout)
     start_space(site, ssh_command, LAST_NODES)
-    time.sleep(3)
+    members_path = site.directory / "space/members.json"
+    wait_until(lambda: "h5" in json.loads(members_path.read_text())["live_names"])
     if ends_with_sigkill:
         kill_nodes(site, *LAST_NODES)
     else:
@@ -27,7 +28,12 @@ def check_resumed_nodes(site, ends_with_sigkill):
 
     options = f"{DISKLESS_OPTIONS} --timeout 15"
     result = start_space(site, ssh_command, ["h6", "h7", "h8", "h9"], options, check=False)
-    directories = [host.run("ls", "/run/data").stdout for host in site.hosts[5:]]
+
+    def list_directories():
+        return [host.run("ls", "/run/data", check=False).stdout for host in site.hosts[5:]]
+
+    wait_until(lambda: all(list_directories()))
+    directories = list_directories()
     assert sorted(name.split(".")[0] for name in directories) == LAST_NODES, result.stderr
 
 

@@ -12,6 +12,7 @@ from diskless_site import (
     put_objects,
     start_space,
 )
+from harness import wait_until
 
 pytestmark = pytest.mark.parametrize("site", [6], indirect=True)
 
@@ -31,10 +32,10 @@ def check_resume(site, has_failed_up):
         start_space(site, ssh_command, NEW_HOSTS, OPTIONS, check=False)
     site.login.run("rostrum", "down", check=False)
     get_host(site, "h3").run("rostrum", "node", "--stop", check=False)
-    assert not any(site.count_nodes())
+    wait_until(lambda: not any(site.count_nodes()))
     clear_ram(site)
 
-    result = start_space(site, ssh_command, NEW_HOSTS, OPTIONS, check=False)
+    result = start_space(site, ssh_command, NEW_HOSTS, DISKLESS_OPTIONS, check=False)
     assert result.returncode == 0, f"no node runs, but `up` does not resume: {result.stderr}"
     assert list_read_errors(site, 20) == []
 

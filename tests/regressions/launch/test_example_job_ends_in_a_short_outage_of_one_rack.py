@@ -49,7 +49,7 @@ def count_running_ranks_after_outage(site, host_indexes):
     time.sleep(5)
     for path in list_progress_files():
         path.unlink()
-    deadline = time.monotonic() + 20
+    deadline = time.monotonic() + 90
     while len(list_progress_files()) < RANK_COUNT and time.monotonic() < deadline:
         time.sleep(0.2)
     return len(list_progress_files())

@@ -33,7 +33,7 @@ def fail_to_start(site, ssh_command, hosts, data_directory):
     # A node that is still starting would outlast `down`.
     wait_until(lambda: sum(count_starts(site, name) == 2 for name in HOSTS) == len(HOSTS))
     site.login.run("rostrum", "down", check=False)
-    assert not any(site.count_nodes())
+    wait_until(lambda: not any(site.count_nodes()))
 
 
 def resume_and_check(site, ssh_command):
