@@ -7,7 +7,7 @@ leader that lacked a commit. In a running group, it never caught up.
 it is not rolled back too.
 
 **Fix.** A record has log positions only if nodes of more than `f` domains, and at least two, share the space directory. They count only in
-that same directory, which a restore of its files changes. A record of 0.4 has them only if the directory has other nodes' contacts.
+that same directory, whose token a copy gives another inode. A record of 0.4 has them only if the directory has other nodes' contacts.
 
 **Cost.** Without a shared directory, and in a copy of one, a clean stop resumes with the quorum of a crash.
 

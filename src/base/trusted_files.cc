@@ -29,6 +29,17 @@ Status CheckOwnerIsTrusted(const struct stat& attributes, const fs::path& path) 
   return MakeForeignOwnerError(attributes, path);
 }
 
+// In a user namespace that does not map root, its directories have the overflow uid, as /proc has.
+// So do the files of all other users, which therefore stay untrusted.
+Status CheckDirectoryOwnerIsTrusted(const struct stat& attributes, const fs::path& path) {
+  Status status = CheckOwnerIsTrusted(attributes, path);
+  struct stat root_file {};
+  if (!status.ok() && stat("/proc/version", &root_file) == 0 &&
+      attributes.st_uid == root_file.st_uid)
+    return {};
+  return status;
+}
+
 Status CheckIsTrusted(const struct stat& attributes, const fs::path& path) {
   ROSTRUM_RETURN_IF_ERROR(CheckOwnerIsTrusted(attributes, path));
   // Links have no mode, and the mode of a device such as /dev/null protects no contents.
@@ -62,13 +73,13 @@ Result<FileDescriptor> OpenWithTrustedOwner(const fs::path& directory_path) {
   const fs::path path = RemoveTrailingSeparators(directory_path);
   Result<FileDescriptor> directory = OpenFile(path, O_PATH | O_DIRECTORY | O_NOFOLLOW);
   if (struct stat link{}; !directory.ok() && lstat(path.c_str(), &link) == 0) {
-    ROSTRUM_RETURN_IF_ERROR(CheckOwnerIsTrusted(link, path));
+    ROSTRUM_RETURN_IF_ERROR(CheckDirectoryOwnerIsTrusted(link, path));
     directory = OpenFile(path, O_PATH | O_DIRECTORY);
   }
   ROSTRUM_RETURN_IF_ERROR(directory);
   const Result<struct stat> attributes = ReadAttributes(*directory, path);
   ROSTRUM_RETURN_IF_ERROR(attributes);
-  ROSTRUM_RETURN_IF_ERROR(CheckOwnerIsTrusted(*attributes, path));
+  ROSTRUM_RETURN_IF_ERROR(CheckDirectoryOwnerIsTrusted(*attributes, path));
   return directory;
 }
 

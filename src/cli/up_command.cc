@@ -67,7 +67,9 @@ void ApplyDefaultValues(CLI::App& group, const OptionValues& values) {
     const auto value = values.find(option->get_name());
     const bool is_overridden =
         option->count() > 0 || std::ranges::any_of(option->get_excludes(), &CLI::Option::count);
-    if (value != values.end() && !is_overridden) option->add_result(value->second)->run_callback();
+    // Releases before 0.5 accepted and saved empty values.
+    if (value != values.end() && !value->second.empty() && !is_overridden)
+      option->add_result(value->second)->run_callback();
   }
 }
 

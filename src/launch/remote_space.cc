@@ -66,6 +66,7 @@ std::vector<std::string> ListMovableNames(const SpaceDirectory& space,
 struct RunningNodes {
   std::set<std::string> names;
   bool has_controller = false;  // Otherwise they may only have missed the stop of the others.
+  bool has_process = false;     // Also one that has not joined.
 };
 
 // Only a reply counts, because the map of a node that has outlived the others still lists them.
@@ -73,8 +74,8 @@ RunningNodes ListRunningNodes(const SpaceDirectory& space) {
   const auto admin = AdminClient::Connect({.space = space.path()}, {kProbeTimeout});
   if (!admin.ok()) return {};
   const Result<SpaceStatus> status = (*admin)->Call(session::StatusRequest{kProbeTimeout});
-  if (!status.ok()) return {};
-  RunningNodes running{.has_controller = !status->controller.leader.empty()};
+  if (!status.ok()) return {.has_process = true};
+  RunningNodes running{.has_controller = !status->controller.leader.empty(), .has_process = true};
   for (const NodeStatus& node : status->nodes) {
     if (node.is_ready) running.names.insert(node.entry.contact.name);
   }
@@ -82,15 +83,24 @@ RunningNodes ListRunningNodes(const SpaceDirectory& space) {
 }
 
 // Returns the nodes of a stopped space that should get a host. A failed `up` may have moved them in
-// `assignment`, so this returns them to the hosts that may have their last logs.
+// `assignment`. Unless one still runs, this returns them to the hosts that may have their last
+// logs.
 std::vector<std::string> PlanResume(const SpaceDirectory& space, const std::vector<Host>& hosts,
-                                    const std::vector<std::string>& names,
+                                    const std::vector<std::string>& names, bool has_process,
                                     NodeNamesByHost& assignment) {
   Result<MemberList> members = ReadMemberList(space);
-  if (!members.ok()) return ListMovableNames(space, names, hosts.size());
+  if (!members.ok()) {
+    std::vector<std::string> movable_names = ListMovableNames(space, names, hosts.size());
+    // Keeps the hosts of the last run, in case this command fails.
+    if (members.code() == ErrorCode::kNotFound) {
+      std::ignore =
+          WriteMemberList(space, MemberList{.live_names = movable_names, .node_names = assignment});
+    }
+    return movable_names;
+  }
   NodeNamesByHost last_assignment;
   for (const Host& host : hosts) last_assignment.insert(members->node_names.extract(host.name));
-  UpdateNodeNames(assignment, last_assignment);
+  if (!has_process) UpdateNodeNames(assignment, last_assignment);
   std::set<std::string> unlisted_names(names.begin(), names.end());
   for (std::vector<std::string>* list : {&members->live_names, &members->dead_names}) {
     std::erase_if(*list, std::bind_front(&SpaceDirectory::IsNodeRemoved, &space));
@@ -114,7 +124,8 @@ Result<NodeNamesByHost> ChooseNodeNames(const SpaceDirectory& space, const std::
   ROSTRUM_RETURN_IF_ERROR(previous);
   const bool is_stopped = !previous_names.empty() && !running.has_controller;
   std::vector<std::string> movable_names;
-  if (is_stopped) movable_names = PlanResume(space, hosts, previous_names, *previous);
+  if (is_stopped)
+    movable_names = PlanResume(space, hosts, previous_names, running.has_process, *previous);
   NodeNamesByHost names = AssignNodeNames(hosts, previous_names, *previous, movable_names);
   std::set<std::string> placed_names = running.names;
   for (const auto& [host, name] : names) placed_names.insert(name);

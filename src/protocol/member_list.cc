@@ -36,6 +36,10 @@ Status WriteMemberList(const SpaceDirectory& space, const ClusterMap& map) {
   const Result<SpaceDirectory> current = SpaceDirectory::Open(space.path());
   ROSTRUM_RETURN_IF_ERROR(current);
   if (current->token() != space.token()) return {};
+  return WriteMemberList(space, list);
+}
+
+Status WriteMemberList(const SpaceDirectory& space, const MemberList& list) {
   return WriteJsonFile(space.path() / kMemberListFile, list);
 }
 

@@ -23,6 +23,7 @@ struct MemberList {
 
 // Does nothing if the file has the list of a later epoch.
 Status WriteMemberList(const SpaceDirectory& space, const ClusterMap& map);
+Status WriteMemberList(const SpaceDirectory& space, const MemberList& list);
 // Returns kNotFound if no leader has written one, as before release 0.5.
 Result<MemberList> ReadMemberList(const SpaceDirectory& space);
 

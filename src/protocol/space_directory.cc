@@ -199,13 +199,23 @@ ShutdownRecord DecodeShutdownRecord(const Bytes& contents) {
   return record.ok() ? *record : ShutdownRecord();
 }
 
+// Differs in a copy of the directory. Unlike GetDirectoryId, it outlasts chmod(2) and utime(2).
+Result<uint64_t> ReadTokenFileId(const SpaceDirectory& space) {
+  const fs::path path = space.path() / kTokenFile;
+  struct statx token {};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &token) != 0)
+    return MakeSystemError("statx " + path.string());
+  return ComputeChecksum(AsBytes(
+      fmt::format("{} {} {}", token.stx_ino, token.stx_btime.tv_sec, token.stx_btime.tv_nsec)));
+}
+
 // Earlier releases also stored positions in a directory that no other node shared.
 bool MayBeRestoredCopy(const SpaceDirectory& space, const ShutdownRecord& record) {
   if (record.socket_name.empty()) {
     const Result<std::vector<std::string>> names = space.ListNodeNames();
     return !names.ok() || names->size() <= 1;
   }
-  const Result<uint64_t> directory_id = space.GetDirectoryId();
+  const Result<uint64_t> directory_id = ReadTokenFileId(space);
   return !directory_id.ok() || *directory_id != record.space_directory_id;
 }
 
@@ -387,7 +397,7 @@ Status SpaceDirectory::WriteShutdownRecord(std::string_view node_name,
                                            ShutdownRecord record) const {
   ROSTRUM_RETURN_IF_ERROR(CheckIsNotReplaced(*this));
   if (IsOfEarlierProcess(*this, node_name, record)) return {};
-  if (const Result<uint64_t> id = GetDirectoryId(); id.ok()) record.space_directory_id = *id;
+  if (const Result<uint64_t> id = ReadTokenFileId(*this); id.ok()) record.space_directory_id = *id;
   const std::string contents = fmt::format("{}{}", kShutdownRecordHeader, AsText(Encode(record)));
   ROSTRUM_RETURN_IF_ERROR(CreatePrivateDirectory(path_ / kShutdownDirectory));
   return WriteFileAtomically(path_ / kShutdownDirectory / EscapeLabel(node_name),

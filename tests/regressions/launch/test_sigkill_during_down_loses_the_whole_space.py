@@ -17,6 +17,12 @@ pytestmark = [
 ]
 
 
+def is_complete(spill_file):
+    """A flush begins many files at once, and writes the header of each one last."""
+    with spill_file.open("rb") as file:
+        return any(file.read(8))
+
+
 def test_recover_continues_after_sigkill_during_down(create_cluster, disk_directory):
     shared = disk_directory / "shared"
     cluster = create_cluster(3, ram="128MB", spill_dir=shared)
@@ -29,8 +35,7 @@ def test_recover_continues_after_sigkill_during_down(create_cluster, disk_direct
 
     with spawn_process([EXECUTABLE, "down", f"--space={cluster.space}"]) as down_process:
         wait_until(lambda: len(list(shared.glob("*/logs-*"))) >= 3, timeout=60)
-        # Each node writes at most 8 files at once.
-        wait_until(lambda: len(list(shared.glob("*/spill/*.object"))) >= 30, timeout=60)
+        wait_until(lambda: any(map(is_complete, shared.glob("*/spill/*.object"))), timeout=60)
         assert all(node.is_running() for node in cluster.nodes), "the flush must still be running"
         kill_nodes(cluster)
         down_process.kill()
