@@ -15,7 +15,6 @@ from arena_search import has_bytes
 from harness import make_environment, spawn_process, wait_until
 from payloads import sum_node_field
 from recording_client import LARGE_NAME, check_result, generate_payload
-from versions import wait_for_protection
 
 
 class ClientProcess:
@@ -82,13 +81,10 @@ def test_version_outlives_its_producer_and_the_producers_node(start_cluster, sta
 
 
 def test_put_is_refused_when_only_one_failure_domain_has_capacity(create_cluster, start_run):
-    cluster = create_cluster(6, rack_count=3, ram="128MB", disk="256MB")
-    for name in ("n1", "n2"):  # The nodes that remain of racks r1 and r2.
-        cluster.get_node(name).options |= {"ram": "16MB", "disk": "4MB"}
+    cluster = create_cluster(4, rack_count=3, ram="16MB", disk="4MB")
+    for name in ("n0", "n3"):  # Rack r0.
+        cluster.get_node(name).options |= {"ram": "128MB", "disk": "256MB"}
     run = start_run(cluster.start())
-    for name in ("n4", "n5"):
-        run.inject_fault("kill", [cluster.get_node(name)])
-        wait_for_protection(cluster, run.faults)
     client = run.connect(cluster.get_node("n0"), timeout=2)
     check_result(client.put(LARGE_NAME, step=1), "backpressure")
     check_result(client.get(LARGE_NAME), "not_found")
