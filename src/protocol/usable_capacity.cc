@@ -1,7 +1,6 @@
 #include "protocol/usable_capacity.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "protocol/cluster_map.h"
 #include "protocol/domain_capacities.h"
@@ -98,35 +97,23 @@ uint64_t ComputeSpaceLimitBytes(const ClusterMap& map, std::optional<NodeId> rem
                                ComputeShareForUnit(capacities, unit, map.tolerated_failures, unit));
 }
 
-uint64_t ComputeMaxObjectBytes(const ClusterMap& map, uint32_t replica_count,
-                               bool may_exceed_limits) {
+uint64_t ComputeMaxObjectBytes(const ClusterMap& map, bool may_exceed_limits) {
   DomainCapacities totals;
-  DomainCapacities largest_nodes;
+  uint64_t max_capacity = 0;
   for (const auto& [node, entry] : map.nodes) {
     if (entry.IsRemoved()) continue;
     if (entry.capacity == NodeCapacity()) return UINT64_MAX;
     const uint64_t capacity =
         GetNodeCapacityBytes(entry.capacity.ram_bytes, entry.capacity.disk_bytes);
     totals[entry.domain] += capacity;
-    largest_nodes[entry.domain] = std::max(largest_nodes[entry.domain], capacity);
+    max_capacity = std::max(max_capacity, capacity);
   }
-  if (totals.size() < replica_count) return UINT64_MAX;
+  if (totals.empty()) return UINT64_MAX;
   const std::vector<uint64_t> capacities = ListCapacities(totals);
   const uint64_t unit = FindMaxCountedCapacity(capacities, map.tolerated_failures);
-  const double unit_share = ComputeShareForUnit(capacities, unit, map.tolerated_failures, unit);
-  std::vector<uint64_t> limits;
-  limits.reserve(totals.size());
-  for (const auto& [domain, total] : totals) {
-    const uint64_t capacity = largest_nodes.at(domain);
-    const double counted_share =
-        static_cast<double>(std::min(total, unit)) / static_cast<double>(total);
-    const auto limit =
-        static_cast<uint64_t>(unit_share * counted_share * static_cast<double>(capacity));
-    const bool has_limit = map.tolerated_failures > 0 && !may_exceed_limits;
-    limits.push_back(GetRepairableLimit(has_limit ? limit : capacity));
-  }
-  std::ranges::sort(limits, std::greater());
-  return limits[replica_count - 1];
+  const double share =
+      may_exceed_limits ? 1 : ComputeShareForUnit(capacities, unit, map.tolerated_failures, unit);
+  return GetRepairableLimit(static_cast<uint64_t>(share * static_cast<double>(max_capacity)));
 }
 
 }  // namespace rostrum

@@ -50,10 +50,9 @@ UsableShares GetUsableShares(const ClusterMap& map, NodeId node);
 // `removed_node` have left. It is 0 if a node has not reported its capacity.
 uint64_t ComputeSpaceLimitBytes(const ClusterMap& map, std::optional<NodeId> removed_node);
 
-// Returns the size above which fewer than `replica_count` domains have a node that admits a put,
-// even if it is empty and every member is up. With `may_exceed_limits`, a put may take all of a
-// node. It is UINT64_MAX if a capacity is unknown, or there are too few domains.
-uint64_t ComputeMaxObjectBytes(const ClusterMap& map, uint32_t replica_count,
-                               bool may_exceed_limits);
+// Returns the size above which no node admits a put, even if it is empty, every member is up, and
+// no smaller domain limits it. With `may_exceed_limits`, a put may take all of a node. It is
+// UINT64_MAX if a capacity is unknown.
+uint64_t ComputeMaxObjectBytes(const ClusterMap& map, bool may_exceed_limits);
 
 }  // namespace rostrum

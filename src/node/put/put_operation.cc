@@ -93,12 +93,10 @@ Status PutOperation::CheckObjectCanFit() const {
   const ClusterMap& map = services_.view.map();
   const bool may_exceed_limits =
       header_.restored_version || map.GetStream(header_.name).options.keep_last;
-  const uint64_t max_bytes = ComputeMaxObjectBytes(
-      map, relies_on_lineage_ ? 1 : map.GetProtection(header_.name).replica_count,
-      may_exceed_limits);
+  const uint64_t max_bytes = ComputeMaxObjectBytes(map, may_exceed_limits);
   if (object_.size <= max_bytes) return {};
   return MakeError(ErrorCode::kInvalidArgument,
-                   "object size {} exceeds the {} that the nodes could take even if they were "
+                   "object size {} exceeds the {} that any node could take even if it were "
                    "empty; split the object, or raise --disk or --ram",
                    FormatSize(object_.size), FormatSize(max_bytes));
 }
