@@ -19,5 +19,6 @@ A writer that does not resume from its output passes `max_kept_step` to `begin_r
 
 ## Checks
 
-`StepConservationTest` has the rule in the simulator, and `UNCONSUMED_RETIREMENT` in the history checker. The last four entries of `tests/simulation/mutations.toml` restore old behaviour, and `test_conservation_rule.py` has the histories that break the rule.
+`StepConservationTest` has the rule in the simulator, and `UNCONSUMED_RETIREMENT` in the history checker. Four entries of `tests/simulation/mutations.toml` restore old behaviour, and seeds 1, 12, 49 and 16 detect them. With always two producers, 40 seeds missed the last two: a late shard must hold a whole step.
+`test_conservation_rule.py` has histories that break the rule, and a real history with 508 puts gave 44 violations once every tenth step's acknowledgements were removed from it.
 The simulator's first finding was in the new code: a resume step that `max_kept_step` selects can itself be incomplete, and lost that mark. Its second was that a `begin_run` erased the list from which wholly retired steps are reported.

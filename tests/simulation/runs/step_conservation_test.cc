@@ -91,7 +91,6 @@ class StepConservation : public RunSpace {
     std::set<int64_t> retired_steps;
   };
 
-  static constexpr uint32_t kProducerCount = 2;
   static constexpr int64_t kStepsPerRun = 30;
 
   uint64_t Draw(uint64_t bound) { return loop.GenerateRandom() % bound; }
@@ -103,7 +102,7 @@ class StepConservation : public RunSpace {
 
   void RunProducers(int64_t resume_step) {
     TaskGroup producers;
-    for (uint32_t rank = 0; rank < kProducerCount; ++rank)
+    for (uint32_t rank = 0; rank < producer_count_; ++rank)
       producers.Spawn(ProduceSteps(rank, resume_step));
     while (producers.GetTaskCount() > 0) {
       for (const SimulatedHost& source : space.hosts()) {
@@ -194,7 +193,8 @@ class StepConservation : public RunSpace {
   const bool has_run_ = Draw(4) != 0;
   const bool has_names_per_step_ = Draw(2) == 0;
   const int64_t stride_ = Draw(2) == 0 ? 1 : 10;
-  const uint64_t name_count_ = kProducerCount + (Draw(8) == 0 ? 1 : 0);
+  const uint32_t producer_count_ = 1 + Draw(2);
+  const uint64_t name_count_ = producer_count_ + (Draw(8) == 0 ? 1 : 0);
   RunId run_ = 0;
   std::optional<int64_t> resume_step_;
   std::map<std::pair<RunId, int64_t>, std::vector<VersionInfo>> puts_by_step_;
@@ -203,7 +203,7 @@ class StepConservation : public RunSpace {
 };
 
 TEST(StepConservationTest, NoVersionRetiresUnreadAndUnreported) {
-  ForEachSeed(40, [](uint64_t seed) {
+  ForEachSeed(60, [](uint64_t seed) {
     StepConservation simulation(seed);
     simulation.RunWorkload();
     simulation.CheckConservation();
@@ -211,7 +211,7 @@ TEST(StepConservationTest, NoVersionRetiresUnreadAndUnreported) {
 }
 
 TEST(StepConservationTest, EveryStepIsDeliveredOrReported) {
-  ForEachSeed(40, [](uint64_t seed) {
+  ForEachSeed(60, [](uint64_t seed) {
     StepConservation simulation(seed);
     simulation.RunWorkload();
     simulation.CheckDelivery();
