@@ -13,7 +13,7 @@ Under `until_consumed`, a version retires only after an explicit call, or once e
 | Never acknowledge an incomplete step | A rank that omits steps would fill the space. |
 | Acknowledge, and report in the same reply | A lost reply loses the report. The simulator finds that. |
 | Report, and acknowledge in the next poll, from the cursor | Chosen. The node keeps no state. A subscription that closes first leaves the step to the next one. |
-| Finish an `ack` that has reached only some shards | It cannot be told from a `retire` or an `ack` of one name. Logging each step's `ack` at the home shard would tell, for one more commit in every `ack`. Not built. |
+| Finish any `ack` that has reached only some shards | It cannot be told from a `retire` or an `ack` of one name. So a step's `ack` [says that it covers the step](bugs/unfinished-ack-of-a-step.md). |
 
 A writer that does not resume from its output passes `max_kept_step` to `begin_run`, instead of guessing from its errors what has been consumed.
 

@@ -128,6 +128,7 @@ struct AckRequest {
   bool is_data_event = false;  // The group has consumed the version, even if it is lost now.
   // What the client has read under this name and number. Its version is consumed, even if lost now.
   std::optional<ObjectId> read_object;
+  bool covers_whole_step = false;  // The application has consumed every version of this one's step.
 };
 
 struct RetireRequest {

@@ -97,6 +97,9 @@ struct RunRecord {
   // The steps of `run` up to this one have been recounted, so the ones that no revision has listed
   // in `completed_steps` are incomplete.
   std::optional<int64_t> recounted_step;
+  // The lowest step to which the stream has been rolled back since `newest_complete_step` last
+  // rose.
+  std::optional<int64_t> rollback_step;
 
   // True if `step`, which a shard has counted as pending, is still neither complete nor incomplete.
   bool IsStepUndecided(int64_t step) const {

@@ -51,10 +51,12 @@ struct StepSummary {
   uint64_t run_name_count = 0;        // 0 if the stream has had no run.
   RunId run = 0;
   Revision generation = 0;
-  bool is_incomplete = false;     // The stream's runs have decided that it never completes.
-  bool has_excess_names = false;  // Its run has had more names than its `name_count`.
-  bool is_undecided = false;      // The run has not yet found it complete or incomplete.
-  bool was_acknowledged = false;  // The request's group has acknowledged a version of it.
+  bool is_incomplete = false;            // The stream's runs have decided that it never completes.
+  bool has_excess_names = false;         // Its run has had more names than its `name_count`.
+  bool is_undecided = false;             // The run has not yet found it complete or incomplete.
+  bool was_acknowledged = false;         // The request's group has acknowledged a version of it.
+  bool was_wholly_acknowledged = false;  // Some shard has its part of an ack of the whole step.
+  bool follows_rollback = false;         // Its run has had a rollback to a lower step.
 };
 
 struct ReadStepsReply {

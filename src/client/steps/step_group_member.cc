@@ -86,7 +86,8 @@ Status StepGroupMember::AckVersions(const session::StepReply& step, const LostNa
                                 .first_version = entry.info.version,
                                 .last_version = entry.info.version,
                                 .call_epoch = step.epoch,
-                                .is_lost_event = lost_names.contains(entry.info.name)});
+                                .is_lost_event = lost_names.contains(entry.info.name),
+                                .covers_whole_step = lost_names.empty()});
   }
   for (const Status& status : SendAcknowledgements(*session_, acknowledgements, call)) {
     ROSTRUM_RETURN_IF_ERROR(status);

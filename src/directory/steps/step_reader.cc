@@ -107,13 +107,16 @@ StepSummary SummarizeStep(const ShardState& state, const ReadStepsRequest& reque
                                          .GetAcknowledgements(request.group)
                                          .Contains(state.catalog().GetVersion(id).version);
   };
+  const Revision generation =
+      GetStepGeneration(state.runs().GetStream(request.stream).rollbacks, step);
   return {
       .version_count = ids.size(),
       .unacknowledged_count = static_cast<uint64_t>(std::ranges::count_if(ids, is_unacknowledged)),
       .run_name_count = run.GetRequiredNameCount(),
       .run = run.id,
-      .generation = GetStepGeneration(state.runs().GetStream(request.stream).rollbacks, step),
-      .has_excess_names = run.GetRequiredNameCount() > run.name_count};
+      .generation = generation,
+      .has_excess_names = run.GetRequiredNameCount() > run.name_count,
+      .follows_rollback = generation > run.revision};
 }
 
 void ListStepVersions(const ShardState& state, std::span<const VersionId> ids, uint32_t first_row,
@@ -232,6 +235,10 @@ ReadStepsReply ReadSteps(const ShardState& state, const ReadStepsRequest& reques
     summary.is_undecided = completeness == StepCompleteness::kPending;
     summary.was_acknowledged = summary.unacknowledged_count < summary.version_count ||
                                IsStepAcknowledged(runs, request.group, number);
+    const auto partial = runs.max_partly_acknowledged_steps.find(request.group);
+    summary.was_wholly_acknowledged =
+        IsStepAcknowledged(runs, request.group, number) &&
+        (partial == runs.max_partly_acknowledged_steps.end() || number > partial->second);
   }
   return reply;
 }

@@ -39,6 +39,8 @@ bool MergeReply(ReadStepsReply& reply, bool is_descending, StreamSteps& total) {
     StepSummary& sum = total.steps[step];
     sum.is_incomplete |= summary.is_incomplete;
     sum.is_undecided |= summary.is_undecided;
+    sum.was_wholly_acknowledged |= summary.was_wholly_acknowledged;
+    sum.follows_rollback |= summary.follows_rollback;
     sum.was_acknowledged |= summary.was_acknowledged;
     if (summary.version_count == 0) continue;
     if (sum.version_count > 0 && sum.run != summary.run) return false;

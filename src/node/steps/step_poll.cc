@@ -187,14 +187,26 @@ Task<Status> StepPoll::ReportStep(int64_t step, StepStatus status, const StreamS
                                   Scan& scan) {
   const StepSummary& summary = page.steps.at(step);
   const StepKey key{step, summary.generation};
-  if (request_.shares_steps && status == StepStatus::kRetired && summary.version_count > 0) {
+  const bool has_rest = status == StepStatus::kRetired && summary.version_count > 0;
+  const bool is_ack_unfinished =
+      has_rest && summary.was_wholly_acknowledged && !summary.follows_rollback;
+  if (request_.shares_steps && has_rest) {
     // Another member's acknowledgement may have reached only some shards so far.
     std::vector<StepKey> candidates(1, key);
     const auto lease = co_await RequestLease(std::move(candidates), /*is_query=*/true);
     ROSTRUM_CO_RETURN_IF_ERROR(lease);
     if (!lease->step) {
       scan.has_open_step = true;
+      scan.has_foreign_step |= is_ack_unfinished;
       cursor_.foreign_steps.insert(step);
+      co_return Status();
+    }
+  }
+  if (is_ack_unfinished) {
+    const Result<bool> is_finished = co_await FinishAck(key);
+    ROSTRUM_CO_RETURN_IF_ERROR(is_finished);
+    if (*is_finished) {
+      MarkCounted(step);
       co_return Status();
     }
   }
@@ -204,6 +216,19 @@ Task<Status> StepPoll::ReportStep(int64_t step, StepStatus status, const StreamS
   if (status == StepStatus::kIncomplete && step < page.max_complete_step && !group_.empty())
     cursor_.discardable_steps.push_back(key);
   co_return Status();
+}
+
+Task<Result<bool>> StepPoll::FinishAck(StepKey key) {
+  const auto lookup = co_await LookUpStep(key, StepStatus::kRetired);
+  ROSTRUM_CO_RETURN_IF_ERROR(lookup);
+  if (!*lookup) co_return true;
+  // A name beyond name_count may have joined the step after its delivery. A stream can have too
+  // many names to count in one poll, which must not block the subscription.
+  const auto count = co_await directory_.CountPublishers(stream_, key.step, listing_deadline_);
+  if (!count.ok() || *count != lookup->value().steps.at(key.step).run_name_count) co_return false;
+  const Status status = co_await directory_.AckVersions(lookup->value(), group_, listing_deadline_);
+  ROSTRUM_CO_RETURN_IF_ERROR(status);
+  co_return true;
 }
 
 void StepPoll::MarkCounted(int64_t step) {

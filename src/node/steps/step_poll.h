@@ -45,6 +45,9 @@ class StepPoll {
   // Whether `step`, which cannot be delivered, has neither reached the group nor been reported.
   bool NeedsReport(int64_t step, const StreamSteps& page) const;
   Task<Status> ReportStep(int64_t step, StepStatus status, const StreamSteps& page, Scan& scan);
+  // Acknowledges the rest of a step whose ack has reached only some shards. Returns false if the
+  // application may not have received all of it.
+  Task<Result<bool>> FinishAck(StepKey key);
   void MarkCounted(int64_t step);
   // Acknowledges the cursor's `discardable_steps`.
   Task<Status> DiscardSteps();

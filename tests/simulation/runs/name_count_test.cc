@@ -63,6 +63,14 @@ TEST_F(NameCountTest, NewNamesOfARolledBackStepAreNoExcess) {
   EXPECT_EQ(BeginRun(3)->value().step, 20);
 }
 
+TEST_F(NameCountTest, RunWithMaxKeptStepDoesNotFollowRolledBackSteps) {
+  for (const int64_t step : {1, 2, 3}) PutRanks(step, {0, 1, 2});
+  RollBack(2);
+  session::BeginRunRequest request = MakeBeginRun(3);
+  request.shard_request.max_kept_step = kMaxStep;
+  EXPECT_EQ(Call(request)->value().step, 2);
+}
+
 // Four ranks pass a barrier after each step, until one is refused or the last one fails.
 TEST(ExcessNameTest, TheLastWholeStepSurvivesAnyTiming) {
   ForEachSeed(20, [](uint64_t seed) {

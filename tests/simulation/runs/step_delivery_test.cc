@@ -1,4 +1,5 @@
 // The simulated time from a step's last commit to its delivery.
+#include "protocol/ack_messages.h"
 #include "protocol/step_session_messages.h"
 #include "simulation/runs/run_fixture.h"
 
@@ -31,6 +32,29 @@ TEST(StepDeliveryTest, WaitingReaderDoesNotWaitForTheRunsRecord) {
     EXPECT_LT(delay, 4ms) << "step " << step;
     ASSERT_EQ(reply.GetValue()->step.value().key.step, step);
     poll.cursor = reply.GetValue()->cursor;
+  }
+}
+
+TEST(StepDeliveryTest, PollFinishesOnlyAnAckOfTheWholeStep) {
+  for (const bool covers_whole_step : {false, true}) {
+    RunSpace space;
+    space.CreateStream({.until_consumed = {"g"}});
+    ASSERT_TRUE(space.BeginRun().ok());
+    space.PutStep(1, 1);
+    space.loop.RunFor(1s);
+    const session::AckBatchRequest ack{{{.name = space.GetName(0),
+                                         .group = "g",
+                                         .first_version = 1,
+                                         .last_version = 1,
+                                         .call_epoch = space.GetView().map().epoch,
+                                         .covers_whole_step = covers_whole_step}}};
+    ASSERT_TRUE(space.Call(ack)->front().ok());
+    const session::PollStepRequest poll{.member = {"s", "g", 1},
+                                        .shares_steps = true,
+                                        .cursor = *space.Call(session::BeginStepsRequest{"s"})};
+    EXPECT_EQ(space.Call(poll)->skipped_steps.empty(), covers_whole_step);
+    EXPECT_EQ(space.StatStep(1, 1).code(),
+              covers_whole_step ? ErrorCode::kRetired : ErrorCode::kOk);
   }
 }
 

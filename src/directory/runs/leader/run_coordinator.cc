@@ -117,6 +117,7 @@ void RunCoordinator::StepProgress::ApplyTo(RunRecord& record) const {
   if (complete_steps.empty()) return;
   record.oldest_complete_step =
       std::min(record.oldest_complete_step.value_or(kMaxStep), complete_steps.front());
+  if (complete_steps.back() > record.newest_complete_step) record.rollback_step.reset();
   record.newest_complete_step =
       std::max<std::optional<int64_t>>(record.newest_complete_step, complete_steps.back());
   record.completed_steps = complete_steps;
@@ -350,6 +351,7 @@ Task<Result<std::optional<Run>>> RunCoordinator::DecideRun(Transaction& transact
   record.newest_complete_step = step;
   record.completed_steps.clear();
   record.recounted_step.reset();
+  record.rollback_step.reset();
   record.max_abandoned_step.reset();
   ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
   ScheduleUpdate(request.stream);
@@ -363,7 +365,8 @@ Task<Result<RunCoordinator::RunPlan>> RunCoordinator::PlanRun(const Transaction&
   const RunRecord& record = transaction.record;
   if (request.max_kept_step && record.run.id != 0) {
     if (record.oldest_complete_step && record.oldest_complete_step <= request.max_kept_step)
-      plan.resume_step = std::min(record.newest_complete_step, request.max_kept_step);
+      plan.resume_step = std::min({record.newest_complete_step.value(), *request.max_kept_step,
+                                   record.rollback_step.value_or(kMaxStep)});
     co_return plan;
   }
   const auto found = co_await search_.FindResumeStep(request, record.is_fenced);
@@ -468,6 +471,8 @@ Task<Result<EmptyReply>> RunCoordinator::DecideRollback(Transaction& transaction
   record.rollback.revision = transaction.GetNextRevision();
   ++record.rollback_count;
   record.floor = {};
+  if (request.pattern == transaction.stream + "/*")
+    record.rollback_step = std::min(record.rollback_step.value_or(kMaxStep), request.step);
   if (request.step < record.oldest_complete_step) {
     const auto is_total = co_await MatchesAllPublishers(transaction.stream, request.pattern);
     ROSTRUM_CO_RETURN_IF_ERROR(is_total);

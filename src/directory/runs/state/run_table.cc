@@ -28,7 +28,7 @@ uint64_t EstimateEntryMemory(std::string_view stream) {
 uint64_t EstimateAcknowledgedStepMemory(const StreamRuns& runs) {
   uint64_t bytes = 0;
   for (const auto& [group, steps] : runs.acknowledged_steps)
-    bytes += EstimateEntryMemory(group) + steps.size() * sizeof(int64_t);
+    bytes += 2 * EstimateEntryMemory(group) + steps.size() * sizeof(int64_t);
   return bytes;
 }
 
@@ -307,6 +307,8 @@ void RunTable::AdoptRecord(const std::string& stream, const RunRecord& record,
     const auto is_dropped = [&](int64_t step) { return step > last_step; };
     std::erase_if(runs.complete_steps, is_dropped);
     for (auto& [group, steps] : runs.acknowledged_steps) std::erase_if(steps, is_dropped);
+    for (auto& [group, step] : runs.max_partly_acknowledged_steps)
+      step = std::min(step, last_step.value_or(kMinStep));
     runs.records_acknowledged_steps = rules_ >= ShardRules::kRelease5;
     std::set<int64_t>& steps = runs.incomplete_steps;
     // With BeginRunOptions::max_kept_step, the resume step itself can be incomplete.
@@ -582,13 +584,20 @@ void RunTable::RecordAcknowledgedSteps(NameId name, const AckRequest& request) {
     return;
   const auto ids = catalog_.GetVersions(name, {request.first_version, request.last_version});
   const auto get_step = [this](VersionId id) { return catalog_.GetVersion(id).step; };
+  const auto is_recorded = [&](VersionId id) {
+    return is_known && std::ranges::binary_search(known->second, get_step(id));
+  };
   // Most acknowledgements repeat the step of another name.
-  if (ids.empty() || (is_known && ids.size() == 1 &&
-                      std::ranges::binary_search(known->second, get_step(ids.front()))))
-    return;
+  if (std::ranges::all_of(ids, is_recorded)) return;
   UpdateStream(GetStreamName(request.name), [&](StreamRuns& runs) {
     std::vector<int64_t>& steps = runs.acknowledged_steps[request.group];
-    for (const VersionId id : ids) InsertStep(get_step(id), steps);
+    for (const VersionId id : ids) {
+      InsertStep(get_step(id), steps);
+      if (request.covers_whole_step) continue;
+      int64_t& max_step =
+          runs.max_partly_acknowledged_steps.try_emplace(request.group, kMinStep).first->second;
+      max_step = std::max(max_step, get_step(id));
+    }
     // A group can also acknowledge pending and incomplete steps.
     KeepNewestSteps(2 * kMaxCompleteStepCount, steps);
   });

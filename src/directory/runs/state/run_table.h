@@ -55,6 +55,8 @@ struct StreamRuns {
   std::map<std::string, std::vector<int64_t>> acknowledged_steps;
   bool records_acknowledged_steps = false;
   uint64_t merged_rollback_count = 0;  // The total size of Rollback::merged_rollbacks.
+  // By group. Its `acknowledged_steps` above this one had AckRequest::covers_whole_step.
+  std::map<std::string, int64_t> max_partly_acknowledged_steps;
 
   bool HasOnlyDerivedFlag() const {
     return is_derived && record.revision == 0 && decided_record.revision == 0 && runs.empty() &&
