@@ -102,10 +102,12 @@ class LeaderCall {
   }
 
   // A repeated long poll waits only for the rest of its time, or it would outlast its deadline.
+  // That stays above zero, because a request that does not wait can have another answer.
   Bytes EncodeAttempt() {
     if (attempt_count_++ == 0 || !options_.encode_with_wait_time) return payload_;
+    const TimePoint end_time = AddTimeout(start_time_, options_.wait_time);
     return options_.encode_with_wait_time(
-        rpc_.loop().GetTimeUntil(AddTimeout(start_time_, options_.wait_time)));
+        std::max(rpc_.loop().GetTimeUntil(end_time), Duration(1)));
   }
 
   TimePoint SendIfDue(Target& target);

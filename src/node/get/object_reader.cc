@@ -158,12 +158,12 @@ bool ObjectReader::IsInMemory(ObjectId object) const {
 
 Result<OpenedObject::Data> ObjectReader::LocateHolders(const VersionRecord& record) const {
   std::vector<NodeId> holders = fetcher_.ListSources(record);
+  // A client reads from the first holder until that fails, however slow it is.
+  std::ranges::stable_partition(holders, [&](NodeId node) { return !view_.IsDegraded(node); });
   if (const auto copy = store_.FindCopy(record.object.id);
       copy && copy->GetChecksum() == record.checksum) {
     holders.insert(holders.begin(), view_.local_node());
   }
-  // A client reads from the first holder until that fails, however slow it is.
-  std::ranges::stable_partition(holders, [&](NodeId node) { return !view_.IsDegraded(node); });
   session::RemoteLocation location;
   for (const NodeId holder : holders) {
     if (view_.IsResponsive(holder)) location.nodes.push_back(view_.map().FindNode(holder)->contact);

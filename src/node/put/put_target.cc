@@ -11,6 +11,13 @@ namespace {
 // A target reports no progress while it syncs. It is hedged if its disk is slower than this.
 constexpr uint64_t kMinSyncBytesPerSecond = 100 * kMiB;
 
+// Returns the factor by which a timeout grows on a link that `transfer_count` transfers share.
+uint32_t ComputeCongestionFactor(uint32_t transfer_count) {
+  constexpr uint32_t kTransfersPerStep = 4;
+  constexpr uint32_t kMaxFactor = 16;
+  return std::clamp(transfer_count / kTransfersPerStep, 1U, kMaxFactor);
+}
+
 }  // namespace
 
 PutTarget::PutTarget(PutServices& services, PutProgress& put, NodeId node,
@@ -188,12 +195,12 @@ void PutTarget::RecordProgress(const ReplicaProgress& progress) {
   if (!may_advance || new_bytes > 0 || progress.activity_count > activity_count_ ||
       node() == put_.entry_node) {
     activity_time_ = now;
+    activity_link_bytes_ = progress.link_bytes;
   }
   activity_count_ = std::max(activity_count_, progress.activity_count);
 
-  // A target whose fetch gets nothing is silent although it reports. Neither the load of its link
-  // nor a budget excuses that, because even a full link gives each transfer some bytes.
-  const TimePoint stall_time = activity_time_ + services_.view.settings().failure_timeout / 2;
+  // A target whose fetch gets nothing is silent although it reports, whatever the hedges' budget.
+  const TimePoint stall_time = activity_time_ + GetStallTimeout(progress);
   state_.due_time = std::min(now + GetPollInterval(), stall_time) + GetSilenceTimeout();
   if (state_.received_bytes < size) return;
   state_.phase = TargetPhase::kSyncing;
@@ -203,6 +210,16 @@ void PutTarget::RecordProgress(const ReplicaProgress& progress) {
   if (request_.object.IsInline()) return;
   put_.complete_nodes.push_back(node());
   if (now > start_time_) rates.RecordRate(static_cast<double>(size) / ToSeconds(now - start_time_));
+}
+
+// On a slow, full link a healthy fetch can show no byte for seconds, and a hedge would add to the
+// load. That excuses it only until the link has carried several chunks for each of its transfers.
+Duration PutTarget::GetStallTimeout(const ReplicaProgress& progress) const {
+  constexpr uint64_t kBytesPerTransfer = 4 * kMiB;
+  const Duration timeout = services_.view.settings().failure_timeout / 2;
+  const uint64_t other_bytes = SubtractSaturating(progress.link_bytes, activity_link_bytes_);
+  if (other_bytes >= progress.transfer_count * kBytesPerTransfer) return timeout;
+  return timeout * ComputeCongestionFactor(progress.transfer_count);
 }
 
 bool PutTarget::IsSourceComplete() const {
@@ -216,14 +233,11 @@ bool PutTarget::IsSourceComplete() const {
 // chunks. A hedge would then repeat a transfer, or make the consumer fetch the object after the
 // commit. A node that has failed is suspect much sooner. See journal/replica-placement.md.
 Duration PutTarget::GetSilenceTimeout() const {
-  constexpr uint32_t kTransfersPerStep = 4;
-  constexpr uint32_t kMaxCongestionFactor = 16;
   const Duration suspicion_timeout = services_.view.settings().GetSuspicionTimeout();
   if (request_.object.IsInline())
     return state_.phase == TargetPhase::kSyncing ? suspicion_timeout : services_.hedge.GetTimeout();
   if (!has_reservation() && !is_for_consumer()) return services_.hedge.GetTimeout();
-  return suspicion_timeout *
-         std::clamp(services_.rates.transfer_count / kTransfersPerStep, 1U, kMaxCongestionFactor);
+  return suspicion_timeout * ComputeCongestionFactor(services_.rates.transfer_count);
 }
 
 // While other copies are incomplete, a claimed one must keep its lease. It may also be their only

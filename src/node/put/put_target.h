@@ -73,6 +73,7 @@ class PutTarget {
   void RecordProgress(const ReplicaProgress& progress);
   bool IsSourceComplete() const;
   Duration GetSilenceTimeout() const;
+  Duration GetStallTimeout(const ReplicaProgress& progress) const;
   Duration GetPollInterval() const { return services_.view.settings().GetSuspicionTimeout() / 4; }
   Task<> RenewClaim();
 
@@ -90,7 +91,8 @@ class PutTarget {
   uint64_t link_bytes_ = 0;  // The last sum of the counters of the links at both ends.
   TimePoint progress_time_;  // When the copy, or a queue that it waits in, last advanced.
   uint64_t activity_count_ = 0;
-  TimePoint activity_time_;  // When its fetch was last active, or had nothing to fetch.
+  TimePoint activity_time_;           // When its fetch was last active, or had nothing to fetch.
+  uint64_t activity_link_bytes_ = 0;  // What its node had received then.
   Status failure_;
   std::shared_ptr<void> progress_registration_;
   TaskGroup polling_;

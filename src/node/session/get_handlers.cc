@@ -73,8 +73,11 @@ Task<Result<VersionRecord>> GetHandlers::AwaitRecord(const session::GetRequest& 
   lookup.pinned_input = request.pinned_input;
   lookup.start_epoch = request.start_epoch;
   lookup.ignores_group_loss = request.ignores_group_loss;
+  // A lookup that does not wait reports a rolled-back step as retired.
+  const Duration min_wait_time(request.wait_time > Duration::zero() ? 1 : 0);
   while (true) {
-    lookup.wait_time = std::min(context_.loop.GetTimeUntil(wait_deadline), max_wait_time);
+    lookup.wait_time =
+        std::clamp(context_.loop.GetTimeUntil(wait_deadline), min_wait_time, max_wait_time);
     Result<VersionRecord> record = co_await context_.reader.polls().LookUpVersion(lookup, deadline);
     if (record.code() != ErrorCode::kNotFound || lookup.wait_time < max_wait_time) co_return record;
   }
