@@ -41,6 +41,7 @@ def measure_sent_ratio(create_cluster, shape_network, producer_count):
     return ratio
 
 
+@pytest.mark.large
 @pytest.mark.tmpfs
 def test_burst_to_a_full_link_is_sent_about_once(create_cluster, shape_network):
     assert measure_sent_ratio(create_cluster, shape_network, producer_count=40) < MAX_SENT_RATIO
