@@ -5,9 +5,9 @@ The rule is now that only `AppendAfterSteps` retires a complete step that a list
 
 | Order in `Open` | Reason |
 | --- | --- |
-| Wait for the groups that would lose steps | If they do not finish, `Open` fails without having touched a running writer. |
+| Wait for the groups that would lose steps | If they do not finish, `Open` fails without having touched a running writer. `Write` omits this for a closed stream. |
 | Begin a run that keeps every complete step | It fences, retires the incomplete steps, and gives the step count. |
-| Wait again | The earlier writer may have completed a step since the first wait. |
+| If steps are unread, reopen and wait again | The earlier writer may have completed a step since the first wait. The readers of a closed stream would end before the new steps. A failure closes it again. |
 | Add the new groups, and reopen | A waiting reader proceeds at the reopening. If the steps were gone before it, that reader would find a closed, empty stream, and end. |
 | If steps are to be discarded, begin a second run with `previous_run` | A third writer in between makes it fail instead of discarding that writer's steps. |
 | Remove the omitted groups, without `force` | Nothing is retained for them by now. |

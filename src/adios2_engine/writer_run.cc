@@ -53,19 +53,25 @@ std::string DescribeUnreadSteps(const std::string& stream, const std::string& gr
          "Mode::Append, or discard them with `rostrum stream delete " + stream + "`";
 }
 
-void WaitUntilConsumed(const StreamConnection& connection, const GroupSet& groups, bool appends,
-                       const Deadline& deadline) {
-  const std::string& stream = connection.stream();
+// Returns a group that has unread steps at `deadline`.
+std::optional<std::string> WaitForGroups(const StreamConnection& connection, const GroupSet& groups,
+                                         const Deadline& deadline) {
   for (const std::string& group : groups) {
     const bool is_consumed = deadline.WaitUntil([&] {
       uint64_t version_count = 0;
-      connection.CheckStatus(
-          rostrum_engine_count_unread_versions(connection.client(), stream.c_str(), group.c_str(),
-                                               connection.timeout(), &version_count));
+      connection.CheckStatus(rostrum_engine_count_unread_versions(
+          connection.client(), connection.stream().c_str(), group.c_str(), connection.timeout(),
+          &version_count));
       return version_count == 0;
     });
-    if (!is_consumed) connection.ThrowError(DescribeUnreadSteps(stream, group, appends));
+    if (!is_consumed) return group;
   }
+  return std::nullopt;
+}
+
+void ReopenStream(const StreamConnection& connection) {
+  connection.CheckStatus(rostrum_reopen_stream(connection.client(), connection.stream().c_str(),
+                                               connection.timeout()));
 }
 
 // Keeps the complete steps below `step_count`, also consumed and lost ones. `previous_run` may be
@@ -110,19 +116,27 @@ WriterRun BeginWriterRun(const StreamConnection& connection, bool appends) {
     if (!appends || (append_after_steps != 0 && new_groups.count(group) == 0))
       affected_groups.insert(group);
   }
-  // The first wait lets Open fail without fencing a running writer. The second covers the steps
-  // that this writer has completed before the fence.
-  WaitUntilConsumed(connection, affected_groups, appends, deadline);
+  // The first wait lets Open fail without fencing a running writer, which a closed stream lacks.
+  const bool was_closed = info && info->is_closed != 0;
+  if (appends || !was_closed) {
+    if (const auto group = WaitForGroups(connection, affected_groups, deadline))
+      connection.ThrowError(DescribeUnreadSteps(connection.stream(), *group, appends));
+  }
   WriterRun run = BeginRunAfterSteps(connection, std::numeric_limits<int64_t>::max(), ROSTRUM_NONE);
-  WaitUntilConsumed(connection, affected_groups, appends, deadline);
+  if (WaitForGroups(connection, affected_groups, Deadline(0))) {
+    ReopenStream(connection);  // Otherwise, the readers would end before this writer's steps.
+    if (const auto group = WaitForGroups(connection, affected_groups, deadline)) {
+      if (was_closed) EndWriterRun(connection, run);
+      connection.ThrowError(DescribeUnreadSteps(connection.stream(), *group, appends));
+    }
+  }
 
   // A waiting reader proceeds once the stream is open, or has no step, so its group comes first.
   // The earlier writer may have closed the stream until the fence.
   GroupSet all_groups = new_groups;
   all_groups.insert(old_groups.begin(), old_groups.end());
   if (info && group_list) SetGroups(connection, all_groups);
-  connection.CheckStatus(rostrum_reopen_stream(connection.client(), connection.stream().c_str(),
-                                               connection.timeout()));
+  ReopenStream(connection);
   const int64_t first_step = appends ? ChooseAppendStep(append_after_steps, run.first_step) : 0;
   if (first_step < run.first_step) run.id = BeginRunAfterSteps(connection, first_step, run.id).id;
   if (all_groups != new_groups) SetGroups(connection, new_groups);

@@ -1,8 +1,7 @@
 #include "adios2_engine/engine_calls.h"
 
-#include <map>
-
 #include "c_api/calls.h"
+#include "client/dataset/backlog_scanner.h"
 #include "client/name_states.h"
 
 namespace rostrum::c_api {
@@ -22,18 +21,18 @@ rostrum_status rostrum_engine_count_unread_versions(rostrum_client* client, cons
                                                     const char* group, double timeout,
                                                     uint64_t* version_count) {
   return RunCall([&] {
-    const Backlog backlog = Unwrap(REQUIRE(client)->ListUnacknowledged(
-        std::string(REQUIRE(stream)) + "/*", REQUIRE(group), ToCallOptions(timeout)));
-    std::map<std::string, VersionSet> excluded_versions;
-    for (const auto* ranges : {&backlog.pending_ranges, &backlog.incomplete_ranges}) {
-      for (const Backlog::Range& range : *ranges)
-        excluded_versions[range.name].InsertRange({range.version, range.last_version});
-    }
+    auto snapshot = Unwrap(client::NameStateAccess::ListNameStates(
+        *REQUIRE(client), std::string(REQUIRE(stream)) + "/*", ToCallOptions(timeout)));
     uint64_t count = 0;
-    for (const Backlog::Range& range : backlog.ranges) {
-      const VersionSet& excluded = excluded_versions[range.name];
-      for (Version version = range.version; version <= range.last_version; ++version)
-        count += excluded.Contains(version) ? 0 : 1;
+    for (const NameState& name : snapshot.names) {
+      const VersionSet& pending = snapshot.pending_versions[name.name];
+      const VersionSet& incomplete = snapshot.incomplete_versions[name.name];
+      // The numbers that a recovery has skipped are no versions, and no step has them.
+      const VersionSet unread = client::ListUnacknowledgedVersions(name, REQUIRE(group), {});
+      for (const auto [first, last] : unread.ListRanges()) {
+        for (Version version = first; version <= last; ++version)
+          count += pending.Contains(version) || incomplete.Contains(version) ? 0 : 1;
+      }
     }
     *REQUIRE(version_count) = count;
   });

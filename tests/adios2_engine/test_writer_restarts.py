@@ -1,10 +1,14 @@
 """A writer's Open numbers its steps rightly, and retires no unread step unless it is told to."""
 
+import contextlib
 import json
 import random
 
 import pytest
+from installations import Workspace
 from snippets import READER, WRITER
+
+from versions import list_voters
 
 pytestmark = pytest.mark.environments("2.12-openmpi")
 
@@ -94,6 +98,47 @@ def test_write_waits_for_the_readers_but_not_for_an_incomplete_step(workspace):
             step.ack()
     writer.wait_for_success()
     assert workspace.run_python(READER) == [[0, 7]]
+
+
+def test_reader_of_a_closed_stream_continues_with_the_waiting_writer(workspace):
+    workspace.run_python(WRITER, values=[0, 1])
+    client, stream = workspace.cluster.connect(), workspace.get_stream("field.bp")
+    workspace.start_python(WRITER, values=[9], OpenTimeoutSecs=0).wait_for_failure()
+    assert client.get_stream(stream).closed
+    writer = workspace.start_python(WRITER, values=[7])
+    workspace.cluster.wait_until(lambda: not client.get_stream(stream).closed)
+    assert workspace.run_python(READER) == [[0, 0], [1, 1], [0, 7]]
+    writer.wait_for_success()
+
+
+def test_append_keeps_a_step_that_has_completed_since_a_rollback(workspace):
+    writer = workspace.start_python(WRITER, values=[0, 1, 2, 3], pause_value=3, closes=False)
+    workspace.wait_for_file(writer, "paused")
+    workspace.cluster.connect().retire_after_step(workspace.get_stream("field.bp") + "/*", 0)
+    workspace.create_file("resume")
+    writer.wait_for_success()
+    workspace.run_python(WRITER, values=[4], mode="Append")
+    assert workspace.run_python(READER) == [[0, 0], [3, 3], [4, 4]]
+
+
+def test_write_ignores_the_version_numbers_that_a_recovery_has_skipped(
+    installation, start_cluster, disk_directory
+):
+    cluster = start_cluster(8, shards=1, failure_timeout="2s", ram="32MB")
+    with contextlib.closing(Workspace(installation, cluster, disk_directory)) as workspace:
+        workspace.run_python(WRITER, values=[0, 1])
+        workspace.run_python(READER)
+        controller, shard = list_voters(cluster.get_status())
+        for name in sorted(shard, key=lambda name: name in controller)[: len(shard) // 2 + 1]:
+            cluster.get_node(name).kill()
+        cluster.wait_until(
+            lambda: "--accept-loss" in cluster.run_cli("recover", check=False).stderr
+        )
+        cluster.run_cli("recover", "--accept-loss")
+        workspace.run_python(WRITER, mode="Append", values=[2])
+        assert workspace.run_python(READER)[-1] == [2, 2]
+        assert list_live_steps(workspace) == []
+        workspace.run_python(WRITER, values=[7], OpenTimeoutSecs=0)
 
 
 def test_writer_is_fenced_before_its_steps_are_discarded(workspace):
