@@ -28,7 +28,11 @@ using LostNames = std::set<std::string>;
 // What a shard has applied of a stream.
 struct StreamProgress {
   Epoch applied_epoch{};
-  Epoch deletion_epoch{};  // The stream was not deleted after it.
+  Epoch deletion_epoch{};        // The stream was not deleted after it.
+  Epoch known_deletion_epoch{};  // Of its last deletion, unless the map has forgotten that.
+  // One of its names has existed since the request's `start_epoch`, which precedes
+  // `deletion_epoch`.
+  bool has_existed_since_start = false;
   Revision record_revision = 0;
   Revision rollback_revision = 0;
   bool is_rolling_back = false;
@@ -47,10 +51,12 @@ struct StepSummary {
   uint64_t run_name_count = 0;        // 0 if the stream has had no run.
   RunId run = 0;
   Revision generation = 0;
-  bool is_incomplete = false;     // The stream's runs have decided that it never completes.
-  bool has_excess_names = false;  // Its run has had more names than its `name_count`.
-  bool is_undecided = false;      // The run has not yet found it complete or incomplete.
-  bool was_acknowledged = false;  // The request's group has acknowledged a version of it.
+  bool is_incomplete = false;            // The stream's runs have decided that it never completes.
+  bool has_excess_names = false;         // Its run has had more names than its `name_count`.
+  bool is_undecided = false;             // The run has not yet found it complete or incomplete.
+  bool was_acknowledged = false;         // The request's group has acknowledged a version of it.
+  bool was_wholly_acknowledged = false;  // Some shard has its part of an ack of the whole step.
+  bool follows_rollback = false;         // Its run has had a rollback to a lower step.
 };
 
 struct ReadStepsReply {
@@ -79,7 +85,8 @@ struct ReadStepsRequest {
   std::string group;
   Revision known_rollback_revision = 0;
   bool lists_versions = false;  // Of `min_step`.
-  uint32_t first_row = 0;
+  uint32_t first_row = 0;       // If it is not 0, the reply has no `steps`.
+  std::optional<Epoch> start_epoch;
 };
 
 // The following go to the stream's home shard.

@@ -117,6 +117,7 @@ void RunCoordinator::StepProgress::ApplyTo(RunRecord& record) const {
   if (complete_steps.empty()) return;
   record.oldest_complete_step =
       std::min(record.oldest_complete_step.value_or(kMaxStep), complete_steps.front());
+  if (complete_steps.back() > record.newest_complete_step) record.rollback_step.reset();
   record.newest_complete_step =
       std::max<std::optional<int64_t>>(record.newest_complete_step, complete_steps.back());
   record.completed_steps = complete_steps;
@@ -272,7 +273,26 @@ Task<Result<std::optional<Run>>> RunCoordinator::DescribeBegunRun(const Transact
 }
 
 Task<Result<std::optional<Run>>> RunCoordinator::BeginRun(BeginRunRequest request) {
-  return RunTransaction(request.stream, &RunCoordinator::DecideRun, request);
+  // A request that has lost needs no transaction, which would call every shard.
+  const TimePoint deadline = context_.loop().MakeDeadline(context_.GetFailureTimeout());
+  while (!HasLostToAnotherRequest(request)) {
+    if (!locked_streams_.contains(request.stream)) {
+      auto transaction = RunTransaction(request.stream, &RunCoordinator::DecideRun, request);
+      co_return co_await transaction;
+    }
+    if (context_.loop().HasPassed(deadline)) co_return MakeLockTimeoutError(request.stream);
+    co_await unlocked_.Wait(deadline);
+  }
+  co_return std::optional<Run>();
+}
+
+// The state has the successor of `previous_run`, so this is true on a deposed leader too.
+bool RunCoordinator::HasLostToAnotherRequest(const BeginRunRequest& request) const {
+  const StreamRuns& runs = context_.state().runs().GetStream(request.stream);
+  return runs.record.run.id > request.previous_run &&
+         std::ranges::none_of(runs.runs, [&](const StreamRuns::StartedRun& run) {
+           return run.definition.token == request.token;
+         });
 }
 
 Task<Result<std::optional<Run>>> RunCoordinator::DecideRun(Transaction& transaction,
@@ -331,6 +351,7 @@ Task<Result<std::optional<Run>>> RunCoordinator::DecideRun(Transaction& transact
   record.newest_complete_step = step;
   record.completed_steps.clear();
   record.recounted_step.reset();
+  record.rollback_step.reset();
   record.max_abandoned_step.reset();
   ROSTRUM_CO_RETURN_IF_ERROR(co_await CommitRecord(transaction, record));
   ScheduleUpdate(request.stream);
@@ -344,7 +365,8 @@ Task<Result<RunCoordinator::RunPlan>> RunCoordinator::PlanRun(const Transaction&
   const RunRecord& record = transaction.record;
   if (request.max_kept_step && record.run.id != 0) {
     if (record.oldest_complete_step && record.oldest_complete_step <= request.max_kept_step)
-      plan.resume_step = std::min(record.newest_complete_step, request.max_kept_step);
+      plan.resume_step = std::min({record.newest_complete_step.value(), *request.max_kept_step,
+                                   record.rollback_step.value_or(kMaxStep)});
     co_return plan;
   }
   const auto found = co_await search_.FindResumeStep(request, record.is_fenced);
@@ -449,6 +471,8 @@ Task<Result<EmptyReply>> RunCoordinator::DecideRollback(Transaction& transaction
   record.rollback.revision = transaction.GetNextRevision();
   ++record.rollback_count;
   record.floor = {};
+  if (request.pattern == transaction.stream + "/*")
+    record.rollback_step = std::min(record.rollback_step.value_or(kMaxStep), request.step);
   if (request.step < record.oldest_complete_step) {
     const auto is_total = co_await MatchesAllPublishers(transaction.stream, request.pattern);
     ROSTRUM_CO_RETURN_IF_ERROR(is_total);
