@@ -111,6 +111,18 @@ def test_reader_of_a_closed_stream_continues_with_the_waiting_writer(workspace):
     writer.wait_for_success()
 
 
+@pytest.mark.parametrize(("append_after_steps", "first_step"), [(-1, 3), (-2, 2)])
+def test_append_follows_the_last_step_that_is_not_rolled_back(
+    workspace, append_after_steps, first_step
+):
+    workspace.run_python(WRITER, values=[0, 1, 2, 3, 4, 5])
+    for step in [2, 4]:
+        workspace.cluster.connect().retire_after_step(workspace.get_stream("field.bp") + "/*", step)
+    options = {"mode": "Append", "AppendAfterSteps": append_after_steps}
+    workspace.run_python(WRITER, values=[first_step], **options)
+    assert workspace.run_python(READER) == [[step, step] for step in range(first_step + 1)]
+
+
 def test_append_keeps_a_step_that_has_completed_since_a_rollback(workspace):
     writer = workspace.start_python(WRITER, values=[0, 1, 2, 3], pause_value=3, closes=False)
     workspace.wait_for_file(writer, "paused")
