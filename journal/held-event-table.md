@@ -50,6 +50,15 @@ For each event the client adds and removes one map entry, and no longer updates 
 acknowledged event of a group. The index by name exists only after the first nack, and the timers only with `ack_timeout`. With `ack_timeout` or
 `max_deliveries`, the client sends a notice when `poll` returns an event. After each registration, a member checks its held events, 1,024 in a request.
 
+One Python member drained 150,000 one-byte versions of 64 names from three local nodes, with `ack_many` for each 500 (10,000 versions with `ack_timeout`).
+The builds alternated three times, on a busy machine; the first is 76eaf298. The figures are microseconds per event.
+
+| Subscription | Before | After |
+| --- | --- | --- |
+| No group | 23.4, 16.9, 20.5 | 18.5, 16.8, 19.7 |
+| A plain group, twice in each run | 34.2, 30.0, 32.4, 29.0, 35.0, 36.9 | 30.5, 29.5, 30.3, 30.7, 31.4, 31.3 |
+| A group with `ack_timeout` | 57.6, 70.0, 58.5 | 73.8, 106.5, 92.8 |
+
 ## The model test
 
 `subscription_model_test.cc` runs the real table, nodes and leaders on the simulated network. Its applications hold many events, return them out of

@@ -4,8 +4,8 @@ Found by an independent tester (a model). After a stall of 0.25 s, 11 tasks wait
 
 **Cause.** The client gave nothing back if any buffered event had begun to load.
 
-**Fix.** It cancels the loads and gives the events back. It does that once for each version, or a member with short polls would
-never finish a slow download.
+**Fix.** It cancels the loads and gives the events back. The second time, it waits for 10 s without a poll instead of 0.2 s, or a
+member with short polls would never finish a slow download.
 
 **Cost.** Such a download is repeated once.
 

@@ -162,14 +162,15 @@ Result<std::optional<Event>> EventStream::Poll(CallContext& call) {
   return std::optional<Event>();
 }
 
-void EventStream::ReturnBufferedEvents() {
+void EventStream::ReturnBufferedEvents(bool is_forced) {
   // The reply to an outstanding poll would receive them again.
   if (!is_subscribed_ || poll_ || events_.empty()) return;
   if (cancelled_loads_.size() >= kMaxBufferedEventCount) cancelled_loads_.clear();
   std::vector<DeliveryId> ids;
   for (const BufferedEvent& buffered : events_) {
     const Event& event = buffered.event;
-    if (buffered.attempt_count == 0 || cancelled_loads_.emplace(event.name, event.version).second) {
+    if (is_forced || buffered.attempt_count == 0 ||
+        cancelled_loads_.emplace(event.name, event.version).second) {
       ids.push_back(buffered.id);
     }
   }
@@ -310,6 +311,7 @@ Result<std::optional<Event>> EventStream::TakeLoadedEvent(CallContext& call) {
         session_->read_versions.ForgetVersions(event->name, event->version, event->last_version);
       }
       events_.erase(buffered);
+      if (HasCancelledLoads()) cancelled_loads_.erase({event->name, event->version});
       if (ReportsEachEvent()) SendReport();
       return event;
     }

@@ -36,8 +36,11 @@ class EventStream {
 
   bool HasEnded() const { return has_received_all_ && events_.empty(); }
   bool HasBufferedEvents() const { return !events_.empty(); }
-  // Gives a group member's buffered events back to the node.
-  void ReturnBufferedEvents();
+  // True if a download that ReturnBufferedEvents spares may be among the buffered events.
+  bool HasCancelledLoads() const { return !cancelled_loads_.empty(); }
+  // Gives a group member's buffered events back to the node. Unless `is_forced`, it cancels a
+  // version's download only once.
+  void ReturnBufferedEvents(bool is_forced);
   const session::SubscribeRequest& request() const { return request_; }
 
  private:
@@ -96,7 +99,7 @@ class EventStream {
   TimePoint poll_deadline_;
   std::deque<BufferedEvent> events_;    // Those of one PollReply, and those of stalled names.
   std::multiset<NodeId> load_sources_;  // Of the events that have a `load`.
-  // The versions whose loads ReturnBufferedEvents has cancelled. A second time could starve them.
+  // The versions whose loads ReturnBufferedEvents has cancelled, until Poll returns them.
   std::set<std::pair<std::string, Version>> cancelled_loads_;
   bool has_received_all_ = false;
   std::deque<RollbackEvent>

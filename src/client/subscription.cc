@@ -15,6 +15,8 @@ namespace {
 
 // A group member that has not polled for this long gives its buffered events back.
 constexpr Duration kMaxBufferTime = std::chrono::milliseconds(200);
+// The same for a download that it has already given back once, which must be able to finish.
+constexpr Duration kMaxLoadBufferTime = std::chrono::seconds(10);
 
 Status ValidateSubscribeOptions(const SubscribeOptions& options) {
   if (options.group.empty()) {
@@ -56,6 +58,7 @@ class Subscription::Impl {
       client::AbandonInherited(state_);
     } else {
       state_->idle_timer.reset();
+      state_->load_idle_timer.reset();
       WaitForAsyncAcks();
     }
   }
@@ -140,8 +143,9 @@ class Subscription::Impl {
 
  private:
   struct ProcessState {
-    std::unique_ptr<client::EventStream> stream;  // The polling thread takes it for the call.
-    std::optional<client::IdleTimer> idle_timer;  // Only the polling thread uses it.
+    std::unique_ptr<client::EventStream> stream;       // The polling thread takes it for the call.
+    std::optional<client::IdleTimer> idle_timer;       // Only the polling thread uses it.
+    std::optional<client::IdleTimer> load_idle_timer;  // Likewise.
     bool is_polling = false;
     std::condition_variable poll_finished;
   };
@@ -189,10 +193,9 @@ class Subscription::Impl {
     }
     Result<std::optional<Event>> result = stream->Poll(call);
     if (!options_.group.empty() && stream->HasBufferedEvents()) {
-      if (!state_->idle_timer) {
-        state_->idle_timer.emplace(kMaxBufferTime, [this] { ReturnBufferedEvents(); });
-      }
-      state_->idle_timer->Restart();
+      RestartIdleTimer(state_->idle_timer, /*is_forced=*/false);
+      if (stream->HasCancelledLoads())
+        RestartIdleTimer(state_->load_idle_timer, /*is_forced=*/true);
     }
 
     lock.lock();
@@ -213,14 +216,22 @@ class Subscription::Impl {
     return result;
   }
 
-  void ReturnBufferedEvents() {
+  void RestartIdleTimer(std::optional<client::IdleTimer>& timer, bool is_forced) {
+    if (!timer) {
+      timer.emplace(is_forced ? kMaxLoadBufferTime : kMaxBufferTime,
+                    [this, is_forced] { ReturnBufferedEvents(is_forced); });
+    }
+    timer->Restart();
+  }
+
+  void ReturnBufferedEvents(bool is_forced) {
     std::unique_ptr<client::EventStream> stream;  // Destroyed after the lock is released.
     std::unique_lock lock(mutex_);
     if (state_->is_polling || !state_->stream) return;
     state_->is_polling = true;
     stream = std::move(state_->stream);
     lock.unlock();
-    stream->ReturnBufferedEvents();
+    stream->ReturnBufferedEvents(is_forced);
     lock.lock();
     if (!is_closed_) state_->stream = std::move(stream);
     state_->is_polling = false;

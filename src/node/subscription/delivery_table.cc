@@ -8,7 +8,7 @@ namespace {
 
 constexpr size_t kMaxTrackedDeliveryCount = 65536;
 // Bounds the size of a notice, and the time of one call.
-constexpr size_t kMaxListedDeliveryCount = 1024;
+constexpr size_t kMaxListedDeliveryCount = 8192;
 constexpr int kMaxServiceTimeGrowth = 2;
 
 }  // namespace
@@ -53,7 +53,8 @@ DeliveryTable::Delivery& DeliveryTable::AddDelivery(Key key, Delivery delivery) 
 }
 
 void DeliveryTable::UntrackOldestDelivery() {
-  for (auto entry = held_ids_.upper_bound(last_untracked_id_); entry != held_ids_.end(); ++entry) {
+  for (auto entry = held_ids_.upper_bound(last_untracked_id_);
+       entry != held_ids_.end() && entry->first <= reported_id_; ++entry) {
     last_untracked_id_ = entry->first;
     if (IsInClientBuffer(entry->first) || entry->second->second.is_releasing) continue;
     WithdrawDelivery(entry->second, withdrawn_.untracked_ids);
