@@ -4,6 +4,6 @@ Found by an independent tester (a model), in that new option. After `retire_afte
 
 **Cause.** The run followed the newest complete step, which a rollback does not lower.
 
-**Fix.** The record has the lowest step of the rollbacks of `STREAM/*` since a newer step last completed, and that limits the run too. It costs nothing.
+**Fix.** The record has the lowest step of the rollbacks of `STREAM/*` since a newer step last completed, and that limits the run too, unless the rollback has spared the newest step. That check visits the stream's names.
 
 **Test.** `NameCountTest.RunWithMaxKeptStepDoesNotFollowRolledBackSteps`.

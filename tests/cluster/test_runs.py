@@ -373,19 +373,20 @@ def test_first_run_judges_each_earlier_step(shared_cluster, stream):
 def test_late_put_of_a_surplus_name_is_complete_only_if_its_step_is(shared_cluster, stream):
     client = shared_cluster.connect()
     client.begin_run(stream, 2)
+    put_step(client, stream, 0, ranks=[3], run=1)
     for step in (2, 4):
         put_step(client, stream, step, run=1)
-        assert list_complete_step_events(client, stream, step)[-1] == (step, "data")
+        assert max(list_complete_step_events(client, stream, step + 1)) == (step, "data")
     put_step(client, stream, 6, run=1)
     # Every shard has applied step 4 before any applies step 6.
-    assert list_complete_step_events(client, stream, 6)[-1] == (6, "data")
+    assert max(list_complete_step_events(client, stream, 7)) == (6, "data")
     with pytest.raises(rostrum.InvalidArgumentError, match="already complete"):
         put_step(client, stream, 1, ranks=[2], run=1)
     put_step(client, stream, 2, ranks=[2], run=1)
     with pytest.raises(rostrum.InvalidArgumentError, match="already complete"):
         put_step(client, stream, 3, ranks=[2], run=1)
-    expected = [*[(2, "data")] * 3, *[(4, "data")] * 2, *[(6, "data")] * 2]
-    assert list_complete_step_events(client, stream, 7) == expected
+    expected = [(0, "incomplete"), *[(2, "data")] * 3, *[(4, "data")] * 2, *[(6, "data")] * 2]
+    assert list_complete_step_events(client, stream, 8) == expected
 
 
 def test_complete_steps_reports_a_stream_without_a_run(shared_cluster, stream):

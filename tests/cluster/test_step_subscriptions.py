@@ -81,7 +81,7 @@ def test_group_discards_only_an_incomplete_step_below_a_complete_one(shared_clus
     put_steps(client, stream, [2], run, range(2))
     put_steps(client, stream, [3], run)
     put_steps(client, stream, [4], run, range(1))
-    client.ack(f"{stream}/0", 1, "analysis")  # As if a member had crashed during its ack.
+    client.ack(f"{stream}/0", 1, "analysis")  # It says nothing about the other names.
     client.close_stream(stream)
     subscription = client.subscribe_steps(stream, "analysis")
     assert consume_steps(subscription) == [3]

@@ -61,7 +61,7 @@ Task<Result<LeaseStepsRequest::Reply>> StepService::Serve(LeaseStepsRequest requ
 
   // After a change of leader, the other members get three renewals' time to restore their leases.
   const Duration grace_time = 3 * context_.view().settings().GetSuspicionTimeout();
-  if (request.known_table_id != 0 && request.known_table_id != table_id_ &&
+  if ((request.known_table_id != 0 || request.is_query) && request.known_table_id != table_id_ &&
       !loop.HasPassed(start_time_ + grace_time)) {
     co_return LeaseStepsRequest::Reply{.table_id = request.known_table_id, .is_undecided = true};
   }

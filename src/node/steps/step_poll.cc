@@ -152,6 +152,7 @@ Task<Status> StepPoll::VisitPage(const StreamSteps& page, Scan& scan) {
       ROSTRUM_CO_RETURN_IF_ERROR(co_await DeliverStep(scan));  // The candidates are lower.
       if (reply_.step || scan.must_repeat || scan.is_undecided) co_return Status();
       ROSTRUM_CO_RETURN_IF_ERROR(co_await ReportStep(step, status, page, scan));
+      if (scan.must_repeat || scan.is_undecided) co_return Status();
     } else {
       cursor_.foreign_steps.erase(step);
     }
@@ -195,12 +196,19 @@ Task<Status> StepPoll::ReportStep(int64_t step, StepStatus status, const StreamS
     std::vector<StepKey> candidates(1, key);
     const auto lease = co_await RequestLease(std::move(candidates), /*is_query=*/true);
     ROSTRUM_CO_RETURN_IF_ERROR(lease);
+    scan.is_undecided = lease->is_undecided;
     if (!lease->step) {
       scan.has_open_step = true;
       scan.has_foreign_step |= is_ack_unfinished;
       cursor_.foreign_steps.insert(step);
       co_return Status();
     }
+    // The holder may have finished and left since the page was read.
+    const auto lookup = co_await LookUpStep(key, status);
+    ROSTRUM_CO_RETURN_IF_ERROR(lookup);
+    scan.must_repeat = !*lookup || lookup->value().steps.at(step).unacknowledged_count <
+                                       summary.unacknowledged_count;
+    if (scan.must_repeat) co_return Status();
   }
   if (is_ack_unfinished) {
     const Result<bool> is_finished = co_await FinishAck(key);

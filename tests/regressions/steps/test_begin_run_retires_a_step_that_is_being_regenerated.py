@@ -43,6 +43,8 @@ def check_step_is_kept(start_cluster, worker_timeout):
         client.begin_run("field", name_count=2)
     for node in ("n1", "n2"):
         cluster.connect(node).register_recipe("expand", repeat_bytes_slowly)
+    error = capture_error(client.begin_run, "field", name_count=2)  # The worker is still computing.
+    assert error is None or "Lost" in str(error)
     cluster.wait_until(lambda: capture_error(client.get, "field/1", timeout=1) is None)
     assert client.begin_run("field", name_count=2).step == 200
     assert client.get("field/0", step=200).data == b"state"

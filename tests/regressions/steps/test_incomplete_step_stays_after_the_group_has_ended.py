@@ -1,4 +1,4 @@
-"""Members report an incomplete step above the held ones, and discard it only below a complete one."""
+"""Members report an incomplete step above held ones, and discard it only below a complete one."""
 
 import numpy as np
 import pytest

@@ -1,4 +1,4 @@
-"""A rollback of some names of a run never lowers the count that other names have added to a step."""
+"""A rollback of some names of a run keeps the count that other names have added to a step."""
 
 import pytest
 

@@ -41,7 +41,7 @@ TEST(StepDeliveryTest, PollFinishesOnlyAnAckOfTheWholeStep) {
     space.CreateStream({.until_consumed = {"g"}});
     ASSERT_TRUE(space.BeginRun().ok());
     space.PutStep(1, 1);
-    space.loop.RunFor(1s);
+    space.loop.RunFor(5s);  // The first leader's grace period for leases ends.
     const session::AckBatchRequest ack{{{.name = space.GetName(0),
                                          .group = "g",
                                          .first_version = 1,

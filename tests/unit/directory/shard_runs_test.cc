@@ -134,6 +134,23 @@ TEST_F(ShardRunsTest, OneRetainedIncompleteStepDoesNotKeepTheRetiredOnes) {
   EXPECT_EQ(state.runs().GetCompleteness("s", 99), StepCompleteness::kIncomplete);
 }
 
+TEST_F(ShardRunsTest, NextRecordDropsTheRetiredStepsBehindARetainedIncompleteOne) {
+  ApplyRecord({.revision = 1, .run = first_run_});
+  PutInRun("s/a", 1, 1);
+  for (int64_t step = 2; step < 100; ++step) PutInRun("s/b", step, 1);
+  RunRecord record{.revision = 2,
+                   .run = first_run_,
+                   .newest_complete_step = 100,
+                   .completed_steps = {100},
+                   .recounted_step = 99};
+  ApplyRecord(record);
+  EXPECT_EQ(state.runs().GetStream("s").incomplete_steps.size(), 99);
+  for (Version version = 1; version < 98; ++version) RetireVersion("s/b", version);
+  record.revision = 3;
+  ApplyRecord(record);
+  EXPECT_THAT(state.runs().GetStream("s").incomplete_steps, ElementsAre(1, 99));
+}
+
 TEST_F(ShardRunsTest, PassedStepRefusesPutsAndStaysPendingUntilItsRecount) {
   ApplyRecord({.revision = 1, .run = first_run_});
   for (const int64_t step : {1, 2, 4}) PutInRun("s/" + std::to_string(step), step, 1);

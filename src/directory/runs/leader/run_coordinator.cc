@@ -364,9 +364,15 @@ Task<Result<RunCoordinator::RunPlan>> RunCoordinator::PlanRun(const Transaction&
   if (!plan.refusal.ok()) co_return plan;
   const RunRecord& record = transaction.record;
   if (request.max_kept_step && record.run.id != 0) {
-    if (record.oldest_complete_step && record.oldest_complete_step <= request.max_kept_step)
-      plan.resume_step = std::min({record.newest_complete_step.value(), *request.max_kept_step,
-                                   record.rollback_step.value_or(kMaxStep)});
+    if (!record.oldest_complete_step || record.oldest_complete_step > request.max_kept_step)
+      co_return plan;
+    plan.resume_step = std::min(record.newest_complete_step, request.max_kept_step);
+    if (!record.rollback_step || record.rollback_step >= plan.resume_step) co_return plan;
+    // A rollback spares the steps that are put after its call began.
+    const std::vector<int64_t> steps(1, record.newest_complete_step.value());
+    auto publishers = co_await search_.CountPublishers(MakeStreamPatterns(request.stream), steps);
+    ROSTRUM_CO_RETURN_IF_ERROR(publishers);
+    if (publishers->name_counts[steps.front()] == 0) plan.resume_step = record.rollback_step;
     co_return plan;
   }
   const auto found = co_await search_.FindResumeStep(request, record.is_fenced);

@@ -62,10 +62,12 @@ Task<std::optional<RevocableLoss>> StepLossChecker::FindRevocableLoss(
     for (const auto& [output, inputs] : step.output_inputs) outputs.insert(output);
     if (has_enough(&HolderReply::undenied_objects, outputs)) {
       co_return RevocableLoss{
-          step.step, MakeError(ErrorCode::kLost,
-                               "{} of them return once a worker of their recipe reproduces them "
-                               "(start one, or wait for its result)",
-                               outputs.size())};
+          step.step,
+          MakeError(ErrorCode::kLost,
+                    "{} of them return once a worker of their recipe reproduces them "
+                    "(start one, or wait for its result)",
+                    outputs.size()),
+          outputs.size() >= step.missing_count};
     }
   }
   co_return std::nullopt;

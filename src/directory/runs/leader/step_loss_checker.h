@@ -27,6 +27,7 @@ struct RevocableLoss {
   // kUnavailable if its holders are about to offer their copies, or to be declared dead. Otherwise
   // kLost, with the names of the holders that may still have them, or the need for a worker.
   Status error;
+  bool needs_only_worker = false;  // Regeneration alone can make the step readable.
 };
 
 // Decides whether the loss of a step is final: too many of its versions have only holders that deny

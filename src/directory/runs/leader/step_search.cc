@@ -185,6 +185,9 @@ Task<Result<StepSearch::ResumeStep>> StepSearch::FindUsableStep(const Query& que
   const Result<Outcome> outcome = co_await SearchBesideRetention(query);
   ROSTRUM_CO_RETURN_IF_ERROR(outcome);
   if (const std::optional<RevocableLoss>& loss = outcome->revocable_loss) {
+    // The stage that waits for this call may be the recipe's only worker.
+    if (loss->needs_only_worker && query.loss_policy == LossPolicy::kWait)
+      co_return ResumeStep{.step = loss->step};
     const bool is_refused =
         loss->error.code() == ErrorCode::kLost && query.loss_policy == LossPolicy::kFail;
     const Status error = MakeError(is_refused ? ErrorCode::kLost : ErrorCode::kUnavailable,
