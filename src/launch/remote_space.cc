@@ -111,6 +111,19 @@ std::vector<std::string> PlanResume(const SpaceDirectory& space, const std::vect
   return SelectMembers(*members, hosts, assignment);
 }
 
+// `up` omits a removed node. A host that only has the name of one needs a node with another name.
+void ReplaceRemovedNames(const SpaceDirectory& space, const NodeNamesByHost& previous,
+                         std::set<std::string> used_names, NodeNamesByHost& names) {
+  for (const auto& [host, name] : names) used_names.insert(name);
+  for (auto& [host, name] : names) {
+    if (previous.contains(host) || !space.IsNodeRemoved(name)) continue;
+    const Result<ProcessRecord> record = ReadProcessRecord(space.path(), name);
+    if (!record.ok() || record->host == host || record->host.starts_with(host + ".")) continue;
+    for (int suffix = 2; !used_names.insert(name).second || space.IsNodeRemoved(name); ++suffix)
+      name = fmt::format("{}-{}", host, suffix);
+  }
+}
+
 // With spill_dir the data is on no host, so a stopped space resumes on others.
 Result<NodeNamesByHost> ChooseNodeNames(const SpaceDirectory& space, const std::vector<Host>& hosts,
                                         const std::vector<std::string>& previous_names,
@@ -127,6 +140,7 @@ Result<NodeNamesByHost> ChooseNodeNames(const SpaceDirectory& space, const std::
   if (is_stopped)
     movable_names = PlanResume(space, hosts, previous_names, running.has_process, *previous);
   NodeNamesByHost names = AssignNodeNames(hosts, previous_names, *previous, movable_names);
+  ReplaceRemovedNames(space, *previous, {previous_names.begin(), previous_names.end()}, names);
   std::set<std::string> placed_names = running.names;
   for (const auto& [host, name] : names) placed_names.insert(name);
   std::vector<std::string> omitted_names;

@@ -72,11 +72,13 @@ Status SavedLogs::Restore() {
   ROSTRUM_RETURN_IF_ERROR(local_ids);
   const uint64_t last_start_id = start_ids->back();
   const uint64_t archive_id = archive_ids->back();
+  if (last_start_id == 0 && archive_id == 0 && local_ids->back() != 0)
+    ROSTRUM_RETURN_IF_ERROR(CheckSharedDirectoryIsNew());
   const bool is_archive_current = last_start_id != 0 && archive_id == last_start_id;
   bool is_current = last_start_id != 0 && std::ranges::binary_search(*local_ids, last_start_id);
   // Of two current copies, only the archive is known to be complete.
   if (is_archive_current || (!is_current && archive_id != 0)) {
-    const Status status = MergeArchive(archive_id, is_archive_current);
+    const Status status = MergeArchive(archive_id, is_archive_current, *local_ids);
     if (status.ok()) {
       is_current = is_archive_current;
     } else if (status.code() == ErrorCode::kCorruption) {
@@ -94,25 +96,44 @@ Status SavedLogs::Restore() {
     }
     ROSTRUM_RETURN_IF_ERROR(raft::CreateDurableDirectory(local_directory_ / kRaftDirectory));
     ROSTRUM_RETURN_IF_ERROR(raft::MarkLogsStale(local_directory_ / kRaftDirectory));
+    auto versions = raft::ReadLogVersions(local_directory_ / kRaftDirectory);
+    ROSTRUM_RETURN_IF_ERROR(versions);
+    missed_logs_ = {last_start_id, *std::move(versions)};
   }
   start_id_ = MakeStartId(std::max({last_start_id, archive_id, local_ids->back()}));
   return RecordStart(last_start_id);
 }
 
+// Only a crash in the first start leaves a local marker without a shared one, and it leaves no log.
+Status SavedLogs::CheckSharedDirectoryIsNew() const {
+  std::error_code error;
+  if (fs::is_empty(local_directory_ / kRaftDirectory, error) || error) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the node has run in {:?}, but {:?} has no record of that; mount or correct "
+                   "--spill-dir. If its files are lost, delete {}* in the first directory",
+                   local_directory_.string(), shared_directory_.string(), kStartPrefix);
+}
+
 // The archive may be that of a start which had missed the local logs, so it can lack their entries.
-Status SavedLogs::MergeArchive(uint64_t archive_id, bool is_current) const {
+Status SavedLogs::MergeArchive(uint64_t archive_id, bool is_current,
+                               const std::vector<uint64_t>& local_ids) {
   const fs::path path = MakeNumberedPath(shared_directory_, kArchivePrefix, archive_id);
   const fs::path pending_directory = local_directory_ / "raft.pending";
   ROSTRUM_RETURN_IF_ERROR(RemoveRecursively(pending_directory));
-  if (const Status status = raft::ExtractLogArchive(path, pending_directory); !status.ok()) {
+  const Result<raft::MissedLogs> missed = raft::ExtractLogArchive(path, pending_directory);
+  if (const Status& status = missed.status(); !status.ok()) {
     std::ignore = RemoveRecursively(pending_directory);
     return MakeError(status.code(), "cannot restore the saved logs {:?} in {:?}: {}", path.string(),
                      local_directory_.string(), status.message());
   }
+  const bool has_missed_logs = is_current && missed->start_id != 0 &&
+                               std::ranges::binary_search(local_ids, missed->start_id);
+  if (is_current && !has_missed_logs) missed_logs_ = *missed;
   // Without a marker, what a crash leaves of the local logs is not current.
   ROSTRUM_RETURN_IF_ERROR(RemoveFilesBefore(local_directory_, kStartPrefix, UINT64_MAX));
-  ROSTRUM_RETURN_IF_ERROR(
-      raft::MergeLogs(pending_directory, is_current, local_directory_ / kRaftDirectory));
+  ROSTRUM_RETURN_IF_ERROR(raft::MergeLogs(pending_directory, is_current,
+                                          has_missed_logs ? &*missed : nullptr,
+                                          local_directory_ / kRaftDirectory));
   return RemoveRecursively(pending_directory);
 }
 
@@ -155,7 +176,7 @@ Status SavedLogs::WriteArchive(uint64_t archive_id, bool may_free_space) const {
   const fs::path path = MakeNumberedPath(shared_directory_, kPendingArchivePrefix, archive_id);
   Status status;
   do {
-    status = raft::WriteLogArchive(local_directory_ / kRaftDirectory, path);
+    status = raft::WriteLogArchive(local_directory_ / kRaftDirectory, path, missed_logs_);
   } while (status.code() == ErrorCode::kBackpressure && may_free_space && free_space_());
   if (status.ok())
     status = RenameDurably(path, MakeNumberedPath(shared_directory_, kArchivePrefix, archive_id));

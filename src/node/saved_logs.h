@@ -5,7 +5,9 @@
 #include <functional>
 #include <string_view>
 #include <utility>
+#include <vector>
 
+#include "raft/log_archive.h"
 #include "rostrum/status.h"
 
 namespace rostrum {
@@ -48,7 +50,8 @@ class SavedLogs {
   Status RevokeStart() const;
 
  private:
-  Status MergeArchive(uint64_t archive_id, bool is_current) const;
+  Status MergeArchive(uint64_t archive_id, bool is_current, const std::vector<uint64_t>& local_ids);
+  Status CheckSharedDirectoryIsNew() const;
   Status RecordStart(uint64_t last_start_id) const;
   Status WriteArchive(uint64_t archive_id, bool may_free_space) const;
 
@@ -57,6 +60,7 @@ class SavedLogs {
   const std::function<bool()> free_space_;
   uint64_t start_id_ = 0;  // Even, so that no start has the id of SaveAsConsumed.
   uint64_t missed_start_id_ = 0;
+  raft::MissedLogs missed_logs_;  // Of this start, or of an earlier one whose archive it continues.
 };
 
 // Fails if the node has run in `local_directory` with another choice of `has_spill_directory`. It

@@ -15,6 +15,7 @@
 
 #include "base/errors.h"
 #include "base/file.h"
+#include "base/file_access.h"
 #include "base/trusted_files.h"
 #include "protocol/codec.h"
 #include "raft/log_file.h"
@@ -33,7 +34,8 @@ struct ArchivePart {
   uint64_t group = 0;
   uint64_t segment_number = 0;  // 0 is the snapshot.
   uint64_t offset = 0;
-  Bytes data;  // Empty only in the last record.
+  Bytes data;              // Empty only in the last record.
+  MissedLogs missed_logs;  // Set only in the last record.
 };
 
 std::filesystem::path GetGroupPath(const std::filesystem::path& directory, uint64_t group) {
@@ -68,14 +70,18 @@ class ArchiveWriter {
     return {};
   }
 
-  Status Finish() {
-    ROSTRUM_RETURN_IF_ERROR(AppendPart({}));
+  Status Finish(const MissedLogs& missed_logs) {
+    ROSTRUM_RETURN_IF_ERROR(AppendPart({.missed_logs = missed_logs}));
     return ClassifyWriteError(SyncData(file_));
   }
 
  private:
   Status AppendFile(const std::filesystem::path& directory, ArchivePart part) {
-    const Result<FileDescriptor> source = OpenTrustedFile(GetPartPath(directory, part), O_RDONLY);
+    // The mode is not checked, because a refusal after `chmod -R g+w` would lose the logs.
+    const std::filesystem::path path = GetPartPath(directory, part);
+    if (Status status = CheckIsOwned(path); status.code() == ErrorCode::kPermissionDenied)
+      return status;
+    const Result<FileDescriptor> source = OpenFile(path, O_RDONLY);
     if (source.code() == ErrorCode::kNotFound) return {};
     ROSTRUM_RETURN_IF_ERROR(source);
     const Result<uint64_t> size = ReadSize(*source);
@@ -114,6 +120,7 @@ Status ExtractPart(const ArchivePart& part, const std::filesystem::path& directo
 struct LogSummary {
   LogPosition position;  // That of an erased log is its vote floor.
   bool is_stale = true;
+  LogVersion version;
 };
 
 Result<LogSummary> SummarizeLog(const std::filesystem::path& group_path) {
@@ -122,7 +129,9 @@ Result<LogSummary> SummarizeLog(const std::filesystem::path& group_path) {
   StoredGroup stored;
   ROSTRUM_RETURN_IF_ERROR(LogFile(group_path).Load(stored));
   const LogPosition position = std::max(stored.GetLastPosition(), stored.hard_state.vote_floor);
-  return LogSummary{position, stored.hard_state.is_stale || position == LogPosition{}};
+  return LogSummary{position,
+                    stored.hard_state.is_stale || position == LogPosition{},
+                    {stored.hard_state, stored.GetLastPosition()}};
 }
 
 Result<bool> IsLogSuperseded(const std::filesystem::path& group_path,
@@ -135,6 +144,15 @@ Result<bool> IsLogSuperseded(const std::filesystem::path& group_path,
   return local->position <= source->position;
 }
 
+Result<bool> IsLogUnchanged(const std::filesystem::path& source, uint64_t group,
+                            const MissedLogs& missed_logs) {
+  const Result<LogSummary> summary = SummarizeLog(GetGroupPath(source, group));
+  ROSTRUM_RETURN_IF_ERROR(summary);
+  const auto initial = missed_logs.initial_versions.find(group);
+  return summary->version ==
+         (initial == missed_logs.initial_versions.end() ? LogVersion() : initial->second);
+}
+
 Status MarkLogStale(const std::filesystem::path& group_path) {
   LogFile log(group_path);
   StoredGroup stored;
@@ -145,7 +163,20 @@ Status MarkLogStale(const std::filesystem::path& group_path) {
 
 }  // namespace
 
-Status WriteLogArchive(const std::filesystem::path& directory, const std::filesystem::path& path) {
+Result<std::map<uint64_t, LogVersion>> ReadLogVersions(const std::filesystem::path& directory) {
+  const Result<std::vector<uint64_t>> groups = ListNumberedFiles(directory, kGroupPrefix);
+  ROSTRUM_RETURN_IF_ERROR(groups);
+  std::map<uint64_t, LogVersion> versions;
+  for (const uint64_t group : *groups) {
+    const Result<LogSummary> summary = SummarizeLog(GetGroupPath(directory, group));
+    ROSTRUM_RETURN_IF_ERROR(summary);
+    versions[group] = summary->version;
+  }
+  return versions;
+}
+
+Status WriteLogArchive(const std::filesystem::path& directory, const std::filesystem::path& path,
+                       const MissedLogs& missed_logs) {
   const Result<std::vector<uint64_t>> groups = ListNumberedFiles(directory, kGroupPrefix);
   ROSTRUM_RETURN_IF_ERROR(groups);
   Result<FileDescriptor> file = OpenTrustedFile(path, O_WRONLY | O_CREAT | O_TRUNC);
@@ -153,11 +184,11 @@ Status WriteLogArchive(const std::filesystem::path& directory, const std::filesy
   ArchiveWriter writer(std::move(*file));
   for (const uint64_t group : *groups)
     ROSTRUM_RETURN_IF_ERROR(writer.AppendGroup(directory, group));
-  return writer.Finish();
+  return writer.Finish(missed_logs);
 }
 
-Status ExtractLogArchive(const std::filesystem::path& path,
-                         const std::filesystem::path& directory) {
+Result<MissedLogs> ExtractLogArchive(const std::filesystem::path& path,
+                                     const std::filesystem::path& directory) {
   const Result<FileDescriptor> file = OpenTrustedFile(path, O_RDONLY);
   ROSTRUM_RETURN_IF_ERROR(file);
   const Result<uint64_t> size = ReadSize(*file);
@@ -179,14 +210,14 @@ Status ExtractLogArchive(const std::filesystem::path& path,
     }
     const Result<ArchivePart> part = Decode<ArchivePart>(*record);
     ROSTRUM_RETURN_IF_ERROR(part);
-    if (part->data.empty()) return {};
+    if (part->data.empty()) return part->missed_logs;
     ROSTRUM_RETURN_IF_ERROR(ExtractPart(*part, directory));
     buffer.erase(buffer.begin(), buffer.end() - std::ssize(input));
   }
 }
 
 Status MergeLogs(const std::filesystem::path& source, bool is_source_current,
-                 const std::filesystem::path& directory) {
+                 const MissedLogs* missed_logs, const std::filesystem::path& directory) {
   ROSTRUM_RETURN_IF_ERROR(CreateDurableDirectory(directory));
   std::set<uint64_t> groups;
   for (const std::filesystem::path& parent : {source, directory}) {
@@ -195,6 +226,11 @@ Status MergeLogs(const std::filesystem::path& source, bool is_source_current,
     groups.insert(numbers->begin(), numbers->end());
   }
   for (const uint64_t group : groups) {
+    if (missed_logs != nullptr) {
+      const Result<bool> is_unchanged = IsLogUnchanged(source, group, *missed_logs);
+      ROSTRUM_RETURN_IF_ERROR(is_unchanged);
+      if (*is_unchanged) continue;
+    }
     const std::filesystem::path path = GetGroupPath(directory, group);
     const std::filesystem::path source_path = GetGroupPath(source, group);
     const Result<bool> is_superseded = IsLogSuperseded(path, source_path, is_source_current);

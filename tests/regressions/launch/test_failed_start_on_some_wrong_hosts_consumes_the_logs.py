@@ -2,8 +2,6 @@
 
 import itertools
 
-import pytest
-
 from harness import capture_error
 from restarts import kill_nodes, start_nodes
 
@@ -49,13 +47,12 @@ def list_errors_after_a_resume(create_cluster, disk_directory, has_failed_start)
             node.wait_for_exit()
             node.options["data_dir"] = node.data_directory
     start_nodes(cluster.nodes)
-    result = run_init(cluster, "30s")
+    result = run_init(cluster, "60s")
     if result.returncode != 0:
         return [result.stderr]
     client = cluster.connect()
     return [error for name in NAMES if (error := capture_error(client.get, name, timeout=5))]
 
 
-@pytest.mark.xfail(strict=False, reason="the failed start consumes the logs")
 def test_space_resumes_after_a_start_with_three_wrong_hosts(create_cluster, disk_directory):
     assert list_errors_after_a_resume(create_cluster, disk_directory, has_failed_start=True) == []

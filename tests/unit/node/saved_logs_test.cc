@@ -130,15 +130,24 @@ TEST_F(SavedLogsTest, StartOnAnotherHostConsumesTheLocalLogs) {
   EXPECT_EQ(ReadLogState(), LogState(2, true));
 }
 
-TEST_F(SavedLogsTest, ArchiveOfAStartWithoutTheLogsDoesNotEraseThem) {
+TEST_F(SavedLogsTest, MissedLogStaysCurrentUnlessALaterStartWritesItsGroup) {
   for (const uint64_t entry_count : {2, 4}) {  // The second round has an earlier archive.
     RestoreOnHost("a");
     GrowLog(entry_count);
-    ASSERT_TRUE(RestoreOnHost("b").Save().ok());
+    for (const char* host : {"b", "b", "c"}) ASSERT_TRUE(RestoreOnHost(host).Save().ok());
     const SavedLogs logs = RestoreOnHost("a");
-    EXPECT_EQ(ReadLogState(), LogState(entry_count, true));
+    EXPECT_EQ(ReadLogState(), LogState(entry_count, false));
     ASSERT_TRUE(logs.Save().ok());
   }
+  RestoreOnHost("a");
+  GrowLog(6);
+  const SavedLogs logs = RestoreOnHost("b");
+  raft::LogFile log(GetGroupPath());
+  const raft::LogPosition last = LoadLog(log).GetLastPosition();
+  ASSERT_TRUE(log.Write({{.term = raft::Term{2}, .is_stale = true}, last}).ok());
+  ASSERT_TRUE(logs.Save().ok());
+  RestoreOnHost("a");
+  EXPECT_EQ(ReadLogState(), LogState(6, true));
 }
 
 TEST_F(SavedLogsTest, CurrentArchiveOfAVoterReplacesALongerLog) {
@@ -166,7 +175,7 @@ TEST_F(SavedLogsTest, NoSequenceOfFailedStartsShortensALog) {
   std::mt19937 random(2);
   std::map<std::string, uint64_t> entry_counts;  // By host.
   uint64_t entry_count = 0;
-  for (int step = 0; step < 80; ++step) {
+  for (int step = 0; step < 120; ++step) {
     const std::string host(1, static_cast<char>('a' + random() % 3));
     const SavedLogs logs = RestoreOnHost(host);
     const auto [restored_count, is_stale] = ReadLogState();
@@ -214,6 +223,12 @@ TEST_F(SavedLogsTest, TruncatedArchiveYieldsToTheLocalLogsOrToNone) {
 TEST_F(SavedLogsTest, LocalLogsAreStaleWithoutTheSharedDirectory) {
   RunAndSave("a", 2);
   std::filesystem::remove_all(GetPath("shared"));
+  std::filesystem::create_directories(GetPath("shared"));
+  EXPECT_EQ(SavedLogs(GetPath("a"), GetPath("shared"), nullptr).Restore().code(),
+            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(ReadLogState(), LogState(2, false));
+  const uint64_t id = raft::ListNumberedFiles(GetPath("a"), "start-")->at(0);
+  std::filesystem::remove(GetPath("a") / fmt::format("start-{}", id));
   RestoreOnHost("a");
   EXPECT_EQ(ReadLogState(), LogState(2, true));
 }
