@@ -30,7 +30,8 @@ Task<Result<Bytes>> Rpc::RunCall(NodeId node, MessageType type, Bytes payload, T
   const ScopeExit cancel_call([&] {
     if (!outcome) abandon_call();
   });
-  co_await ended.Wait(silence_timeout ? loop_.MakeDeadline(*silence_timeout / 2) : deadline);
+  const TimePoint wake_time = silence_timeout ? loop_.MakeDeadline(*silence_timeout / 2) : deadline;
+  co_await ended.Wait(wake_time);
   if (!outcome && silence_timeout) {
     TaskGroup probes;
     probes.Spawn(ProbeCall(node, type.plane, call, *silence_timeout, ended));

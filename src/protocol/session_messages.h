@@ -128,6 +128,7 @@ struct BeginPutReply {
   // The put has committed or was refused. It has no copy, and CommitPut returns the decision.
   bool is_decided = false;
   Epoch map_epoch{};
+  bool needs_heartbeats = false;  // They keep the quota charge of an allocation.
 };
 
 // Reserves the first copy of an object. CommitPut or AbortPut must follow a successful reply.

@@ -89,6 +89,7 @@ Status PutReservation::Wait(CallContext& call) {
   ROSTRUM_RETURN_IF_ERROR(reply);
   reply_.is_decided = reply->message.is_decided;
   if (reply_.is_decided) return {};
+  if (reply->message.needs_heartbeats) reply->connection->StartHeartbeats();
   ROSTRUM_RETURN_IF_ERROR(ValidateDescriptor(reply->message.object));
   if (std::holds_alternative<session::SharedLocation>(reply->message.location)) {
     Result<ObjectMemory> memory = GetSharedMemory(*reply, ArenaAccess::kReadWrite);

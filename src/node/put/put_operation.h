@@ -45,6 +45,8 @@ class PutOperation {
   Status GetRefusal() const { return decision_ ? decision_->status() : Status(); }
   // Makes this node's next uploads avoid the entry node. Requires Reserve.
   void RecordFailedUpload();
+  // Null if the stream has no quota. Requires Reserve.
+  QuotaCharge* FindQuotaCharge() { return quota_charge_ ? &*quota_charge_ : nullptr; }
   const PutCopies& copies() const { return copies_.value(); }
 
   // Waits for the session's earlier puts to the name and for complete copies with `checksum`, and

@@ -27,11 +27,15 @@ QuotaCharge::~QuotaCharge() {
   services_.quota_releases.Spawn(ReleaseCharge(services_, {request_.shard, request_.charge_id}));
 }
 
-// A client may fill its allocation for any time.
-Task<> QuotaCharge::RenewPeriodically() {
+void QuotaCharge::RenewWhile(std::function<bool()> is_needed) {
+  renewal_.Spawn(RenewPeriodically(std::move(is_needed)));
+}
+
+Task<> QuotaCharge::RenewPeriodically(std::function<bool()> is_needed) {
   while (true) {
     const Duration interval = services_.view.settings().failure_timeout / 2;
     co_await Sleep(services_.loop, interval);
+    if (!is_needed()) co_return;
     if (is_commit_pending_) continue;
     std::ignore = co_await services_.leaders.Call(request_.shard, request_,
                                                   services_.loop.MakeDeadline(interval));
@@ -47,7 +51,6 @@ Task<Status> QuotaCharge::Acquire(TimePoint deadline) {
     token_ = *reply;
     // A put that is shorter than an election needs only one request.
     renewal_time_ = loop.MakeDeadline(services_.view.settings().GetSuspicionTimeout() / 4);
-    if (renewal_.GetTaskCount() == 0) renewal_.Spawn(RenewPeriodically());
     co_return Status();
   }
   if (reply.code() == ErrorCode::kInvalidArgument || reply.code() == ErrorCode::kBackpressure)

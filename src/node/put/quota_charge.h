@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "node/put/put_services.h"
@@ -15,10 +16,11 @@ class QuotaCharge {
   QuotaCharge& operator=(const QuotaCharge&) = delete;
   ~QuotaCharge();
 
-  // Fails as ChargeQuotaRequest does. A granted charge is renewed from then on. Call it again
-  // before the commit, because the quota table drops a charge at its expiry and when its leader
-  // changes.
+  // Fails as ChargeQuotaRequest does. Call it again before the commit, because the quota table
+  // drops a charge at its expiry and when its leader changes.
   Task<Status> Acquire(TimePoint deadline);
+  // Keeps the charge from expiring until `is_needed` returns false.
+  void RenewWhile(std::function<bool()> is_needed);
   // The stream's quota when this instance was created.
   std::optional<uint64_t> max_bytes() const { return max_bytes_; }
   uint64_t token() const { return token_; }  // See CommitRequest::quota_token.
@@ -32,7 +34,7 @@ class QuotaCharge {
   void SetCommitPending(bool is_pending) { is_commit_pending_ = is_pending; }
 
  private:
-  Task<> RenewPeriodically();
+  Task<> RenewPeriodically(std::function<bool()> is_needed);
 
   PutServices& services_;
   ChargeQuotaRequest request_;

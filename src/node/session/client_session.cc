@@ -71,7 +71,7 @@ Result<EmptyReply> ClientSession::AnswerPing(const session::PingRequest& /*reque
 
 void ClientSession::RecordHeartbeat(const session::HeartbeatNotice& /*notice*/) {
   silent_check_count_ = 0;
-  heartbeat_time_ = context_.loop.GetTime();
+  context_.heartbeat_time = context_.loop.GetTime();
   silence_reporter_.CancelAll();
   if (heartbeat_watch_.GetTaskCount() == 0) heartbeat_watch_.Spawn(WatchHeartbeats());
 }
@@ -94,7 +94,7 @@ Task<> ClientSession::ReportSilentMembers(std::vector<SilentMemberNotice> notice
   while (!notices.empty() && operations_) {
     co_await Sleep(context_.loop, SilentMemberNotice::kInterval);
     for (SilentMemberNotice& notice : notices) {
-      notice.silent_time = context_.loop.GetTime() - heartbeat_time_;
+      notice.silent_time = context_.loop.GetTime() - context_.heartbeat_time;
       if (notice.silent_time >= kMinReportedTime) context_.leaders.SendNotice(notice.shard, notice);
     }
   }

@@ -71,7 +71,6 @@ class ClientSession {
   std::optional<Operations> operations_;
   std::unique_ptr<RpcHandlers> admin_handlers_;
   uint32_t silent_check_count_ = 0;
-  TimePoint heartbeat_time_;
   TaskGroup heartbeat_watch_;
   TaskGroup silence_reporter_;
   RpcHandlers handlers_;

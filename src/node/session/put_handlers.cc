@@ -90,6 +90,15 @@ Task<Result<session::BeginPutReply>> PutHandlers::BeginPut(session::BeginPutRequ
   }
   const PutCopies& copies = put->operation.copies();
   session::BeginPutReply reply{.object = copies.object(), .map_epoch = context_.view.map().epoch};
+  // A client may fill its allocation for any time, but a silent one must not block the stream.
+  if (QuotaCharge* charge = put->operation.FindQuotaCharge();
+      charge != nullptr && request.is_allocation) {
+    reply.needs_heartbeats = true;
+    charge->RenewWhile([&context = context_] {
+      const Duration timeout = context.view.settings().failure_timeout;
+      return !context.loop.HasPassed(context.heartbeat_time + timeout);
+    });
+  }
   std::shared_ptr<ArenaBuffer> memory;
   if (context_.is_local && copies.local_copy()) memory = copies.local_copy()->PinMemory();
   put->is_in_shared_memory = memory != nullptr;

@@ -25,6 +25,7 @@ struct SessionContext {
   RemoteWriterWatch remote_writer;
   PinTable pins;
   HolderLoader holder_loader{rpc, view, store};
+  TimePoint heartbeat_time{};  // Of the client's last HeartbeatNotice.
 
   // Pins the object's memory for the client, and describes the object.
   session::ObjectReply ExportObject(OpenedObject object);
