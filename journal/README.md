@@ -166,6 +166,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [The campaign on separate machines](separate-machines.md)
 - [What the safety work of 0.2 costs](cost-of-safety.md)
 - [What the fixes of 0.3 cost on the put and get paths](cost-of-the-0.3-fixes.md)
+- [What the fixes of 0.5 cost on the put and get paths](cost-of-the-0.5-fixes.md)
 - [Where the time goes at full size (66f9ddb)](time-at-full-size-0.3.md)
 - [Where the time goes on 50 machines, through faults](time-on-50-machines-through-faults.md)
 - [Where the time goes at full size (9c1f9fce)](time-at-full-size-first-run.md)
@@ -184,6 +185,7 @@ at the time of the decision; [docs/](../docs) describes the present. [bugs/](bug
 - [An independent check of link faults and checkpoints in 0.4](checks/link-faults-and-checkpoints-0.4.md)
 - [An independent check of combined faults, damaged packets and diskless hosts in 0.4](checks/combined-faults-0.4.md)
 - [The last independent check of the promises of 0.4](checks/promises-0.4.md)
+- [Independent checks of the fixes of 0.5](checks/fixes-0.5.md)
 - [New seeds of the fault pairs](fault-pair-seeds-of-0.3.md)
 - [The fault tests missed three kinds of bug](checker-cases-for-rollbacks-and-recovery.md)
 - [An independent review of changed tests and exemptions](changed-tests-review.md)

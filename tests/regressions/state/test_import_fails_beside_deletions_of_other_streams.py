@@ -32,6 +32,8 @@ def import_beside_deletions(start_cluster, deletion_count):
         try:
             for index in range(deletion_count):
                 client.delete_stream(f"task-{index}")
+            if len(list(client.list_versions("result/*"))) == VERSION_COUNT:
+                pytest.skip("the import had finished before the deletions")
         finally:
             process.send_signal(signal.SIGCONT)
         _, errors = process.communicate(timeout=120)

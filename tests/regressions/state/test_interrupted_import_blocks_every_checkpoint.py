@@ -77,4 +77,4 @@ def test_checkpoint_succeeds_after_an_import_that_was_killed_late(start_cluster)
     def is_at_kill_point(client):
         return 0 < count_names_with_run(client) < len(NAMES) / 2
 
-    check_checkpoints_after_killed_imports(start_cluster, is_at_kill_point, round_count=2)
+    check_checkpoints_after_killed_imports(start_cluster, is_at_kill_point, round_count=3)
