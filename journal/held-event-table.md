@@ -31,7 +31,7 @@ listed, acknowledged or skipped at the start, and a position falls only when a l
 - A nack that would repeat returned versions first asks the shard whether the event is acknowledged, because the reply to an `ack` can overtake its notice. It waits for the answer: going ahead after a timeout repeated versions in the model test, and a shard without a leader delivers nothing anyway.
 - If another member has been sent the name, a nack lowers only its sender's position, and parks nothing.
 - A recovery can lose acknowledgements, which breaks the invariant from below. A member then registers with the gaps between its listed events, and the leader names the first that is unacknowledged. Events from before the recovery count as gaps too: the first attempt spared them, and hung when the client had acknowledged one and had not polled since.
-- Without task options a node tracks 65,536 events, so that a member which never acknowledges does not grow. The nack of an older one adds it again through a resumption.
+- Without task options a node tracks 65,536 events, so that a member which never acknowledges does not grow. The nack of an older one adds it again with the next report, under an id that both sides have withdrawn.
 
 ## Options that were rejected
 

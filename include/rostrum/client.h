@@ -248,6 +248,10 @@ class ROSTRUM_EXPORT Subscription {
   // versions. Does nothing if it is acknowledged, or has gone to another member already. Fails with
   // kInvalidArgument without a group, and for a kRollback event.
   Status Nack(const Event& event, const CallOptions& call = {});
+  // For an event whose object the caller cannot decode. With `max_deliveries`, this is Nack.
+  // Otherwise it stays unacknowledged, but neither counts against `max_in_flight` nor delays the
+  // end.
+  Status ReportUndecodable(const Event& event, const CallOptions& call = {});
   // Waits for the results of AckAsync, and leaves the group, whose other members receive the
   // unacknowledged versions. A running Poll returns no event. Idempotent.
   void Close();

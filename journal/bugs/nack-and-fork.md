@@ -12,3 +12,7 @@ child continues from the one table, with its nacks.
 **Cost.** See [the design](../held-event-table.md).
 
 **Test.** `test_nack_in_a_forked_child_is_ignored.py`, `test_forked_child_skips_a_nacked_version.py`.
+
+**Wrong guess.** That the child can take the table unchanged. An independent tester (a model) found that the parent's events took the
+child's slots of `max_in_flight`. They are now exempt. They keep their timers, since only a withdrawal lowers the child's position.
+Test: `test_forked_child_counts_the_parents_events_as_in_flight.py`.

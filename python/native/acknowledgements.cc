@@ -60,6 +60,15 @@ void NackEvent(Handle<Subscription>& subscription, nb::handle fields, nb::handle
               [&](const CallOptions& call) { return subscription->Nack(event, call); });
 }
 
+void ReportUndecodableEvent(Handle<Subscription>& subscription, nb::handle fields,
+                            nb::handle delivery_count, nb::handle timeout) {
+  Event event = ToAcknowledgedEvent(fields);
+  event.delivery_count = ToNumber<uint32_t>("delivery_count", delivery_count);
+  RunBlocking(ToTimeout(timeout), [&](const CallOptions& call) {
+    return subscription->ReportUndecodable(event, call);
+  });
+}
+
 void WaitForAck(const AckFuture& future, nb::handle timeout) {
   RunBlocking(ToTimeout(timeout), [&](const CallOptions& call) { return future.Wait(call); });
 }
@@ -75,6 +84,8 @@ void BindAcknowledgements(nb::module_& module) {
   module.def("ack_ranges", AckVersionRanges, nb::arg(), nb::arg(), optional, optional, optional,
              optional);
   module.def("nack", NackEvent, nb::arg(), nb::arg(), optional, optional);
+  module.def("report_undecodable", ReportUndecodableEvent, nb::arg(), nb::arg(), optional,
+             optional);
   module.def("ack_async", AckEventAsync, nb::arg(), nb::arg(), optional);
 }
 

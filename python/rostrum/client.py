@@ -389,7 +389,6 @@ class Client:
             ),
             group,
             self._native.get_space_id(),
-            is_task_queue=any(option is not None for option in queue_options),
         )
 
     def ack(

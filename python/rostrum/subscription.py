@@ -156,11 +156,8 @@ class Subscription:
     Dropping the last reference closes it. Its events can still be acknowledged.
     """
 
-    def __init__(
-        self, native: _native.Subscription, group: str, space_id: int, is_task_queue: bool
-    ) -> None:
+    def __init__(self, native: _native.Subscription, group: str, space_id: int) -> None:
         self._native = native
-        self._is_task_queue = is_task_queue
         self._source = _EventSource(native, group, space_id)
         self._received_events: list[_native.Event] = []
 
@@ -181,11 +178,16 @@ class Subscription:
                 for fields in received[:1]:
                     try:
                         event = _decode_event(fields, self._source)
-                    except InvalidArgumentError:
+                    except InvalidArgumentError as error:
                         received[:] = [other for other in received if other is not fields]
-                        if self._is_task_queue:  # The caller has no event to nack.
-                            _decode_event((*fields[:4], None, *fields[5:]), self._source).nack()
-                        raise
+                        event = _decode_event((*fields[:4], None, *fields[5:]), self._source)
+                        # The caller has no event to acknowledge or nack.
+                        _native.report_undecodable(
+                            native, _encode_ack(event), event.delivery_count, DEFAULT_TIMEOUT
+                        )
+                        raise InvalidArgumentError(
+                            f"cannot decode version {event.version} of {event.name!r}: {error}"
+                        ) from None
                     if received and received[0] is fields:  # Unless another thread has taken it.
                         del received[0]
                         return event

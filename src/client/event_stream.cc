@@ -66,10 +66,7 @@ Status EventStream::Subscribe(CallContext& call) {
   while (true) {
     Result<std::shared_ptr<Connection>> connection = session_->connections->GetConnection(call);
     ROSTRUM_RETURN_IF_ERROR(connection);
-    if (is_subscribed_ && *connection == connection_ &&
-        !CallTable(&HeldEventTable::NeedsResumption)) {
-      return {};
-    }
+    if (is_subscribed_ && *connection == connection_) return {};
     Unsubscribe(/*will_resume=*/true);
     connection_ = std::move(*connection);
     if (!request_.group.empty()) connection_->StartHeartbeats();
@@ -299,6 +296,10 @@ Result<std::optional<Event>> EventStream::TakeLoadedEvent(CallContext& call) {
     }
     if (is_loaded.code() == ErrorCode::kCancelled) return is_loaded.status();
     if (!is_loaded.ok()) {
+      if (NackUnloadableEvent(*buffered)) {
+        events_.erase(buffered);
+        return is_loaded.status();
+      }
       if (!std::exchange(buffered->has_reported_error, true)) return is_loaded.status();
       repeated_error = is_loaded.status();
     } else if (*is_loaded) {
@@ -319,6 +320,22 @@ Result<std::optional<Event>> EventStream::TakeLoadedEvent(CallContext& call) {
   }
   ROSTRUM_RETURN_IF_ERROR(repeated_error);
   return std::optional<Event>();
+}
+
+// Without `max_deliveries`, nothing bounds the repeats, so one delayed retry limits their rate.
+bool EventStream::NackUnloadableEvent(const BufferedEvent& buffered) {
+  if (!ReportsEachEvent() || buffered.has_retired_during_load || buffered.load ||
+      (request_.max_deliveries == 0 && !buffered.has_reported_error)) {
+    return false;
+  }
+  {
+    const std::lock_guard lock(table_mutex_);
+    if (!table_.MarkReturned(buffered.id, Clock::now())) return false;
+    table_.RecordNack(buffered.id);
+  }
+  cancelled_loads_.erase({buffered.event.name, buffered.event.version});
+  SendReport();
+  return true;
 }
 
 Result<bool> EventStream::LoadEventObject(BufferedEvent& buffered, CallContext& call) {

@@ -80,6 +80,8 @@ class EventStream {
   Status ReceiveBesideStalledEvents(CallContext& call);
   // Returns the first event that is complete, and that no event of its name precedes.
   Result<std::optional<Event>> TakeLoadedEvent(CallContext& call);
+  // Nacks an event whose load has failed in this process, if the task options ask for that.
+  bool NackUnloadableEvent(const BufferedEvent& buffered);
   // These return false if the event has to wait.
   Result<bool> LoadEventObject(BufferedEvent& buffered, CallContext& call);
   bool StartLoad(BufferedEvent& buffered);

@@ -21,11 +21,14 @@ DeliveryId HeldEventTable::ApplyReply(const session::PollReply& reply) {
     for (PositionTable* table : {&positions_, &skipped_positions_, &untracked_positions_}) {
       if (table->GetPosition(name) > 0) table->SetPosition(name, 0);
     }
+    untracked_versions_.erase(name);
   }
   const DeliveryId first_id = last_id_ + 1;
   for (const session::EventReply& event : reply.events) {
-    Entry& entry = AddEntry({0, event.name, event.version, event.last_version, event.epoch,
-                             event.delivery_count, event.was_skipped, event.generation});
+    Entry& entry =
+        AddEntry(++last_id_, {0, event.name, event.version, event.last_version, event.epoch,
+                              event.delivery_count, event.was_skipped, event.generation});
+    entry.event.kind = event.kind;
     entry.step = event.step;
     unreturned_ids_.push_back(last_id_);
     positions_.SetPosition(event.name, event.last_version);
@@ -42,6 +45,9 @@ void HeldEventTable::ApplyWithdrawals(const WithdrawnEvents& withdrawn) {
     const InFlightEvent& event = entry->second.event;
     untracked_positions_.SetPosition(
         event.name, std::max(untracked_positions_.GetPosition(event.name), event.last_version));
+    if (event.generation != RecoveryGeneration{} && !event.was_skipped) {
+      untracked_versions_[event.name] = {event.last_version, event.generation};
+    }
     if (entry->second.state != State::kReturned) untracked_nacks_.push_back(event);
     EraseEntry(entry);
   }
@@ -60,10 +66,10 @@ void HeldEventTable::RewindName(const InFlightEvent& event) {
   }
 }
 
-HeldEventTable::Entry& HeldEventTable::AddEntry(InFlightEvent event) {
-  event.id = ++last_id_;
-  Entry& entry = entries_.emplace_hint(entries_.end(), last_id_, Entry{std::move(event)})->second;
-  if (ids_by_key_) (*ids_by_key_)[GetKey(entry)] = last_id_;
+HeldEventTable::Entry& HeldEventTable::AddEntry(DeliveryId id, InFlightEvent event) {
+  event.id = id;
+  Entry& entry = entries_.emplace_hint(entries_.end(), id, Entry{std::move(event)})->second;
+  if (ids_by_key_) (*ids_by_key_)[GetKey(entry)] = id;
   return entry;
 }
 
@@ -75,7 +81,11 @@ void HeldEventTable::EraseEntry(EntryMap::iterator entry) {
     released_keys_.erase(GetKey(entry->second));
   }
   if (!entry->second.return_time) RemoveUnreturnedId(entry->first);
-  if (ids_by_key_) ids_by_key_->erase(GetKey(entry->second));
+  if (ids_by_key_) {
+    // A repeat may have arrived while the nack of an untracked event was under way.
+    const auto id = ids_by_key_->find(GetKey(entry->second));
+    if (id != ids_by_key_->end() && id->second == entry->first) ids_by_key_->erase(id);
+  }
   entries_.erase(entry);
 }
 
@@ -176,6 +186,15 @@ void HeldEventTable::RecordUntrackedNack(const Event& event) {
       {0, event.name, event.version, event.last_version, Epoch{event.epoch}, event.delivery_count});
 }
 
+void HeldEventTable::ExemptFromLimit(DeliveryId id) {
+  entries_.at(id).is_exempt = true;
+  unreported_ids_.push_back(id);
+}
+
+void HeldEventTable::MarkInherited() {
+  for (auto& [id, entry] : entries_) entry.is_inherited = entry.is_exempt = true;
+}
+
 DeliveryReport HeldEventTable::MakeReport(const std::vector<DeliveryId>& changed_ids) {
   if (!is_group_member_) return {};
   DeliveryReport report{
@@ -186,28 +205,49 @@ DeliveryReport HeldEventTable::MakeReport(const std::vector<DeliveryId>& changed
     if (entry->second.state == State::kNacked) report.nacked_ids.push_back(id);
     if (entry->second.state == State::kReleased) report.released_ids.push_back(id);
     if (entry->second.is_rolled_back) report.rolled_back_ids.push_back(id);
+    if (entry->second.is_exempt) report.exempt_ids.push_back(id);
   }
   return report;
 }
 
-DeliveryReport HeldEventTable::TakeReport() {
-  return MakeReport(std::exchange(unreported_ids_, {}));
+DeliveryId HeldEventTable::FindWithdrawnId() {
+  do {
+    last_reused_id_ = last_reused_id_ % last_id_ + 1;
+  } while (entries_.contains(last_reused_id_));
+  return last_reused_id_;
 }
 
-DeliveryReport HeldEventTable::BeginResumption() {
-  for (InFlightEvent& event : std::exchange(untracked_nacks_, {})) {
+std::vector<InFlightEvent> HeldEventTable::RestoreUntrackedNacks() {
+  std::vector<InFlightEvent> events;
+  for (; !untracked_nacks_.empty() && events.size() < session::kMaxPositionsPerPage &&
+         entries_.size() < last_id_;
+       untracked_nacks_.pop_front()) {
+    InFlightEvent& event = untracked_nacks_.front();
     if (event.version > untracked_positions_.GetPosition(event.name) ||
         released_keys_.contains({event.name, event.version})) {
       continue;
     }
-    Entry& entry = AddEntry(std::move(event));
-    entry.state = State::kReturned;
+    Entry& entry = AddEntry(FindWithdrawnId(), std::move(event));
     entry.return_time.emplace();
-    RecordNack(last_id_);
+    ReleaseEntry(entry, State::kNacked);
+    events.push_back(entry.event);
   }
+  if (!events.empty()) DiscardSuccessors();
+  return events;
+}
+
+DeliveryReport HeldEventTable::TakeReport() {
+  std::vector<InFlightEvent> restored_events = RestoreUntrackedNacks();
+  DeliveryReport report = MakeReport(std::exchange(unreported_ids_, {}));
+  report.restored_events = std::move(restored_events);
+  return report;
+}
+
+DeliveryReport HeldEventTable::BeginResumption() {
+  RestoreUntrackedNacks();  // The pages have their events.
   const auto ids = entries_ | std::views::keys;
-  unreported_ids_.assign(ids.begin(), ids.end());
-  return TakeReport();
+  unreported_ids_.clear();
+  return MakeReport({ids.begin(), ids.end()});
 }
 
 session::AddPositionsRequest HeldEventTable::ReadPage(PageCursor& cursor, TimePoint now) const {
@@ -219,6 +259,8 @@ session::AddPositionsRequest HeldEventTable::ReadPage(PageCursor& cursor, TimePo
   for (const auto& [name, position] : page.positions) {
     const Version skipped_position = skipped_positions_.GetPosition(name);
     if (skipped_position > 0) page.skipped_positions.emplace(name, skipped_position);
+    const auto untracked = untracked_versions_.find(name);
+    if (untracked != untracked_versions_.end()) page.untracked_versions.insert(*untracked);
   }
   auto entry = entries_.upper_bound(cursor.last_id);
   for (; entry != entries_.end() && page.in_flight_events.size() < session::kMaxPositionsPerPage;

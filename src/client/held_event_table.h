@@ -51,9 +51,13 @@ class HeldEventTable {
   DeliveryReport RecordNack(DeliveryId id);
   // A node has accepted the nack, so that its repetition must not park the version again.
   void ConfirmNack(DeliveryId id);
-  // If the node no longer tracks `event`, makes the next resumption add it with a nack.
+  // If the node no longer tracks `event`, makes the next report add it with a nack.
   void RecordUntrackedNack(const Event& event);
-  bool NeedsResumption() const { return !untracked_nacks_.empty(); }
+  // See DeliveryReport::exempt_ids.
+  void ExemptFromLimit(DeliveryId id);
+  // In a forked child: all events are the parent's.
+  void MarkInherited();
+  bool IsInherited(DeliveryId id) const { return entries_.at(id).is_inherited; }
 
   // Returns what has changed since the last call.
   DeliveryReport TakeReport();
@@ -62,7 +66,6 @@ class HeldEventTable {
   session::AddPositionsRequest ReadPage(PageCursor& cursor, TimePoint now) const;
 
   const PositionTable& positions() const { return positions_; }
-  DeliveryId last_id() const { return last_id_; }
   size_t held_count() const { return entries_.size(); }
 
  private:
@@ -73,6 +76,8 @@ class HeldEventTable {
     std::optional<int64_t> step;
     State state = State::kBuffered;
     bool is_rolled_back = false;
+    bool is_exempt = false;
+    bool is_inherited = false;
     std::optional<TimePoint> return_time;
   };
   using EntryMap = std::map<DeliveryId, Entry>;
@@ -80,7 +85,11 @@ class HeldEventTable {
 
   static Key GetKey(const Entry& entry) { return {entry.event.name, entry.event.version}; }
   void ApplyWithdrawals(const WithdrawnEvents& withdrawn);
-  Entry& AddEntry(InFlightEvent event);
+  Entry& AddEntry(DeliveryId id, InFlightEvent event);
+  // Returns an id that both sides have withdrawn. A new one could be that of an unread reply.
+  DeliveryId FindWithdrawnId();
+  // Adds entries for the next `untracked_nacks_`, and returns their events.
+  std::vector<InFlightEvent> RestoreUntrackedNacks();
   void EraseEntry(EntryMap::iterator entry);
   void RemoveUnreturnedId(DeliveryId id);
   // `state` is kNacked or kReleased.
@@ -94,13 +103,15 @@ class HeldEventTable {
   PositionTable positions_;
   PositionTable skipped_positions_;
   PositionTable untracked_positions_;  // The highest version that a node has stopped tracking.
+  UntrackedVersions untracked_versions_;
   EntryMap entries_;
   std::optional<std::map<Key, DeliveryId>> ids_by_key_;  // Built at the first nack.
   std::deque<DeliveryId> unreturned_ids_;                // Sorted.
   std::set<Key> released_keys_;  // Of the entries that are kNacked or kReleased.
   std::vector<DeliveryId> unreported_ids_;
-  std::vector<InFlightEvent> untracked_nacks_;
+  std::deque<InFlightEvent> untracked_nacks_;
   DeliveryId last_id_ = 0;
+  DeliveryId last_reused_id_ = 0;  // Of FindWithdrawnId.
   uint64_t report_count_ = 0;
   uint64_t discard_count_ = 0;
 };

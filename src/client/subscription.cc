@@ -117,7 +117,7 @@ class Subscription::Impl {
       table_.RecordUntrackedNack(event);
       return {};
     }
-    if (*id <= inherited_id_) {
+    if (table_.IsInherited(*id)) {
       return MakeError(ErrorCode::kInvalidArgument,
                        "version {} of {:?} was received before this process was forked; only the "
                        "process that polled an event can nack it",
@@ -129,6 +129,13 @@ class Subscription::Impl {
     lock.lock();
     if (is_accepted.ok() && *is_accepted) table_.ConfirmNack(*id);
     return is_accepted.status();
+  }
+
+  Status ReportUndecodable(const Event& event, const CallOptions& call) {
+    if (options_.max_deliveries) return Nack(event, call);  // Nothing else bounds the repeats.
+    const std::lock_guard lock(mutex_);
+    if (const auto id = table_.FindReturnedEvent(event)) table_.ExemptFromLimit(*id);
+    return {};
   }
 
   void Close() {
@@ -241,7 +248,7 @@ class Subscription::Impl {
   void DetachFromParent() {
     client::AbandonInherited(state_);
     state_ = std::make_unique<ProcessState>();
-    inherited_id_ = table_.last_id();
+    table_.MarkInherited();
   }
 
   const std::shared_ptr<Client::Impl> client_;
@@ -255,7 +262,6 @@ class Subscription::Impl {
   // Starts after the events that Poll has returned. Only the polling thread modifies it.
   session::SubscribeRequest request_;
   client::HeldEventTable table_{/*is_group_member=*/!options_.group.empty()};
-  DeliveryId inherited_id_ = 0;  // The last event that a parent process has received.
   std::unique_ptr<ProcessState> state_ = std::make_unique<ProcessState>();
   client::ForkGuard fork_guard_{mutex_, {.in_child = [this] { DetachFromParent(); }}};
 };
@@ -276,6 +282,10 @@ Result<AckFuture> Subscription::AckAsync(const Event& event, const CallOptions& 
 
 Status Subscription::Nack(const Event& event, const CallOptions& call) {
   return impl_->Nack(event, call);
+}
+
+Status Subscription::ReportUndecodable(const Event& event, const CallOptions& call) {
+  return impl_->ReportUndecodable(event, call);
 }
 
 void Subscription::Close() { impl_->Close(); }

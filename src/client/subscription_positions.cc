@@ -14,6 +14,7 @@ Result<Received<session::SubscribeReply>> SendSubscription(
   request.has_more_positions = page.has_more_positions;
   request.in_flight_events = std::move(page.in_flight_events);
   request.skipped_positions = std::move(page.skipped_positions);
+  request.untracked_versions = std::move(page.untracked_versions);
   auto reply = CallNode(connection, request, call);
   while (reply.ok() && page.has_more_positions) {
     page = read_page();

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -29,7 +30,16 @@ struct InFlightEvent {
   bool was_skipped = false;         // See ShardEvent.
   RecoveryGeneration generation{};  // Of its shard, at the delivery.
   Duration age{};                   // At a resumption, the time since a poll returned it.
+  EventKind kind = EventKind::kData;
 };
+
+// The last event of a name that a node has stopped tracking. If its shard still has `generation`,
+// no recovery has lost an acknowledgement up to `version` since its delivery.
+struct UntrackedVersion {
+  Version version = 0;
+  RecoveryGeneration generation{};
+};
+using UntrackedVersions = std::map<std::string, UntrackedVersion>;
 
 // The node ignores the ids that it has withdrawn, so a report can be repeated.
 struct DeliveryReport {
@@ -41,6 +51,11 @@ struct DeliveryReport {
   // node has already accepted their nacks.
   std::vector<DeliveryId> released_ids;
   std::vector<DeliveryId> rolled_back_ids;  // A rollback event has told the application of these.
+  // The application cannot acknowledge these, so they neither count against `max_in_flight` nor
+  // delay the end: a parent process has received them, or they could not be decoded.
+  std::vector<DeliveryId> exempt_ids;
+  // Nacked events that the node had stopped tracking, under withdrawn ids. Each is sent only once.
+  std::vector<InFlightEvent> restored_events;
 };
 
 // The events that the client no longer holds.

@@ -360,6 +360,7 @@ struct SubscribeRequest {
   std::vector<InFlightEvent> in_flight_events;
   SubscriptionPositions skipped_positions;
   DeliveryReport report;
+  UntrackedVersions untracked_versions;
 };
 
 // The next page of a resumed subscription's positions. Events flow after the last page.
@@ -372,6 +373,7 @@ struct AddPositionsRequest {
   bool has_more_positions = false;
   std::vector<InFlightEvent> in_flight_events;  // Some may have been acknowledged.
   SubscriptionPositions skipped_positions;      // Where a group member's `positions` started.
+  UntrackedVersions untracked_versions;         // Only of recovered shards.
 };
 
 // Returns the next page of SubscribeReply::positions, which is empty after the last one.

@@ -29,6 +29,8 @@ RaftGroupId DeliveryMonitor::GetShard(DeliveryId id) const {
 
 bool DeliveryMonitor::ApplyReport(const DeliveryReport& report) {
   table_.RecordReturnedEvents(report);
+  for (const InFlightEvent& event : report.restored_events) table_.RestoreUntrackedDelivery(event);
+  for (const DeliveryId id : report.exempt_ids) table_.ExemptPermanently(id);
   for (const DeliveryId id : report.nacked_ids) RequestRelease(id, /*may_park=*/true);
   for (const DeliveryId id : report.released_ids) RequestRelease(id, /*may_park=*/false);
   for (const DeliveryId id : report.rolled_back_ids) {
@@ -38,10 +40,11 @@ bool DeliveryMonitor::ApplyReport(const DeliveryReport& report) {
   return !report.nacked_ids.empty() || !report.released_ids.empty();
 }
 
-// The application must not receive a version twice because an acknowledged one was nacked.
+// The application must not receive a version twice because an acknowledged one was nacked. A
+// release waits behind that of an earlier version, which repeats this one without parking it.
 void DeliveryMonitor::RequestRelease(DeliveryId id, bool may_park) {
   if (!table_.BeginRelease(id, may_park)) return;
-  if (table_.MayHaveReturnedSuccessor(id)) {
+  if (table_.MayHaveReturnedSuccessor(id) || table_.HasReleasingPredecessor(id)) {
     EnqueueCheck({id, /*precedes_release=*/true});
   } else {
     ReleaseEvent(id);
@@ -107,11 +110,13 @@ Task<> DeliveryMonitor::RunChecks(RaftGroupId shard) {
     if (checks.empty()) break;
     const Status status = co_await RemoveFinishedEvents(std::move(request));
     const bool is_shard_lost = status.code() == ErrorCode::kLost;
+    if (!status.ok() && !is_shard_lost) {
+      queue.insert(queue.begin(), checks.begin(), checks.end());  // Releases keep their order.
+      checks.clear();
+    }
     for (const Check& check : checks) {
       if (!table_.HasDelivery(check.id)) continue;
-      if (!status.ok() && !is_shard_lost) {
-        queue.push_back(check);
-      } else if (check.precedes_release) {
+      if (check.precedes_release) {
         ReleaseEvent(check.id);
       } else if (is_shard_lost) {
         table_.ExemptFromLimit(check.id);  // It must not keep the member from the other shards.

@@ -18,9 +18,10 @@ DeliveryId DeliveryTable::RecordDelivery(const ShardEvent& event, RecoveryGenera
   if (!tracks_all_deliveries_ && deliveries_.size() >= kMaxTrackedDeliveryCount) {
     UntrackOldestDelivery();
   }
-  Delivery& delivery = AddDelivery({event.name, event.version},
-                                   {event.last_version, loop_.GetTime(), ++last_id_, event.epoch,
-                                    event.delivery_count, event.was_skipped, generation});
+  Delivery& delivery =
+      AddDelivery({event.name, event.version},
+                  {event.last_version, loop_.GetTime(), ++last_id_, event.epoch,
+                   event.delivery_count, event.was_skipped, generation, event.kind});
   SetTimer(delivery, delivery.time);
   if (is_first_of_poll) presumed_id_ = last_id_;
   return last_id_;
@@ -36,9 +37,18 @@ void DeliveryTable::RestoreDelivery(const InFlightEvent& event) {
   Delivery& delivery =
       AddDelivery({event.name, event.version},
                   {event.last_version, loop_.GetTime(), event.id, event.epoch, event.delivery_count,
-                   event.was_skipped, event.generation, /*is_detached=*/true});
+                   event.was_skipped, event.generation, event.kind, /*is_detached=*/true});
   if (IsReturned(event.id)) SetTimer(delivery, delivery.time - event.age);
   delivery.was_overdue = loop_.HasPassed(delivery.expiry);
+}
+
+void DeliveryTable::RestoreUntrackedVersions(const UntrackedVersions& versions) {
+  untracked_versions_.insert(versions.begin(), versions.end());
+}
+
+void DeliveryTable::RestoreUntrackedDelivery(const InFlightEvent& event) {
+  if (!deliveries_.contains({event.name, event.version})) return RestoreDelivery(event);
+  if (!HasDelivery(event.id)) withdrawn_.finished_ids.push_back(event.id);
 }
 
 DeliveryTable::Delivery& DeliveryTable::AddDelivery(Key key, Delivery delivery) {
@@ -56,7 +66,11 @@ void DeliveryTable::UntrackOldestDelivery() {
   for (auto entry = held_ids_.upper_bound(last_untracked_id_);
        entry != held_ids_.end() && entry->first <= reported_id_; ++entry) {
     last_untracked_id_ = entry->first;
-    if (IsInClientBuffer(entry->first) || entry->second->second.is_releasing) continue;
+    const auto& [key, delivery] = *entry->second;
+    if (IsInClientBuffer(delivery.id) || delivery.is_releasing) continue;
+    if (delivery.generation != RecoveryGeneration{} && !delivery.was_skipped) {
+      untracked_versions_[key.first] = {delivery.last_version, delivery.generation};
+    }
     WithdrawDelivery(entry->second, withdrawn_.untracked_ids);
     return;
   }
@@ -109,6 +123,12 @@ bool DeliveryTable::IsInClientBuffer(DeliveryId id) const {
 bool DeliveryTable::HasPendingEvents() const {
   return releasing_count_ > 0 ||
          std::ranges::any_of(unreturned_ids_, [this](DeliveryId id) { return HasDelivery(id); });
+}
+
+bool DeliveryTable::HasDataInFlight() const {
+  return std::ranges::any_of(deliveries_, [](const auto& entry) {
+    return entry.second.kind == EventKind::kData && !entry.second.is_exempt;
+  });
 }
 
 std::optional<DeliveryTable::DeliveryMap::iterator> DeliveryTable::FindDelivery(
@@ -195,6 +215,7 @@ void DeliveryTable::FinishName(const std::string& name) {
   while (delivery != deliveries_.end() && delivery->first.first == name) {
     delivery = WithdrawDelivery(delivery, withdrawn_.finished_ids);
   }
+  untracked_versions_.erase(name);
   DetachName(name);
 }
 
@@ -224,7 +245,8 @@ void DeliveryTable::SetDetached(const std::string& name, bool is_detached) {
     auto id = GetIds(delivery).extract(delivery.id);
     delivery.is_detached = is_detached;
     GetIds(delivery).insert(std::move(id));
-    if (std::exchange(delivery.is_exempt, false)) --exempt_count_;
+    if (!delivery.is_permanently_exempt && std::exchange(delivery.is_exempt, false))
+      --exempt_count_;
   }
 }
 
@@ -264,6 +286,21 @@ bool DeliveryTable::MayHaveReturnedSuccessor(DeliveryId id) const {
           !IsInClientBuffer(next->second.id));
 }
 
+bool DeliveryTable::HasReleasingPredecessor(DeliveryId id) const {
+  if (releasing_count_ < 2 || !IsReturned(id)) return false;
+  const DeliveryMap::const_iterator delivery = FindDelivery(id).value();
+  return std::any_of(deliveries_.lower_bound({delivery->first.first, 0}), delivery,
+                     [](const auto& entry) { return entry.second.is_releasing; });
+}
+
+void DeliveryTable::ExemptPermanently(DeliveryId id) {
+  const auto entry = FindDelivery(id);
+  if (!entry) return;
+  Delivery& delivery = (*entry)->second;
+  delivery.is_permanently_exempt = true;
+  if (!std::exchange(delivery.is_exempt, true)) ++exempt_count_;
+}
+
 void DeliveryTable::ExemptFromLimit(DeliveryId id) {
   const auto entry = detached_ids_.find(id);
   if (entry == detached_ids_.end()) return;
@@ -282,6 +319,10 @@ std::vector<DeliveryId> DeliveryTable::ListNextDetachedIds(size_t max_count) {
 
 std::vector<VersionRange> DeliveryTable::ListGaps(const std::string& name, VersionRange range,
                                                   RecoveryGeneration generation) const {
+  const auto untracked = untracked_versions_.find(name);
+  if (untracked != untracked_versions_.end() && untracked->second.generation >= generation) {
+    range.first = std::max(range.first, untracked->second.version + 1);
+  }
   std::vector<VersionRange> gaps;
   for (auto entry = deliveries_.lower_bound({name, range.first});
        entry != deliveries_.end() && entry->first.first == name; ++entry) {

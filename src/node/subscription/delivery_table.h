@@ -44,6 +44,9 @@ class DeliveryTable {
   // These two take the table of a resumption. Its events start as detached ones.
   void RestoreReport(const DeliveryReport& report);
   void RestoreDelivery(const InFlightEvent& event);
+  void RestoreUntrackedVersions(const UntrackedVersions& versions);
+  // Adds one of DeliveryReport::restored_events, unless its version has been delivered again.
+  void RestoreUntrackedDelivery(const InFlightEvent& event);
   void RecordReturnedEvents(const DeliveryReport& report);
 
   // These withdraw events as finished.
@@ -69,6 +72,8 @@ class DeliveryTable {
   bool BeginRelease(DeliveryId id, bool may_park);
   // True if taking the event back could repeat a later one that a poll has returned.
   bool MayHaveReturnedSuccessor(DeliveryId id) const;
+  // True if the event has been returned, and an earlier one of its name is about to be taken back.
+  bool HasReleasingPredecessor(DeliveryId id) const;
   // Returns the first time at which an event reaches its `ack_timeout`, or kNoDeadline.
   TimePoint GetNextExpiry() const {
     return expiries_.empty() ? kNoDeadline : expiries_.begin()->first;
@@ -77,9 +82,12 @@ class DeliveryTable {
   std::pair<DeliveryId, bool> TakeNextExpiry();
   // If the event is detached, it stops counting in `in_flight_count`.
   void ExemptFromLimit(DeliveryId id);
+  // The same for one of DeliveryReport::exempt_ids, detached or not.
+  void ExemptPermanently(DeliveryId id);
   // Returns up to `max_count`. Successive calls continue with others.
   std::vector<DeliveryId> ListNextDetachedIds(size_t max_count);
-  // Returns the parts of `range` that no event of `name` from `generation` covers.
+  // Returns the parts of `range` that no event of `name` from `generation` covers, and that follow
+  // its untracked ones.
   std::vector<VersionRange> ListGaps(const std::string& name, VersionRange range,
                                      RecoveryGeneration generation) const;
 
@@ -93,6 +101,8 @@ class DeliveryTable {
   InFlightEvent GetEvent(DeliveryId id) const;
   // True if the client has an event in its buffer, or one is about to be taken back.
   bool HasPendingEvents() const;
+  // True if an event of kind kData counts in `in_flight_count`.
+  bool HasDataInFlight() const;
   // Returns a name of which the member holds several events, the first for `min_age`.
   std::optional<HeldEvent> FindLaggingName(Duration min_age) const;
 
@@ -127,8 +137,10 @@ class DeliveryTable {
     uint32_t delivery_count = 0;
     bool was_skipped = false;
     RecoveryGeneration generation{};
+    EventKind kind = EventKind::kData;
     bool is_detached = false;
     bool is_exempt = false;
+    bool is_permanently_exempt = false;
     bool was_overdue = false;  // At its restoration, so an earlier node may have parked it.
     bool is_releasing = false;
     bool may_park = false;  // Of its release.
@@ -166,6 +178,7 @@ class DeliveryTable {
   IdMap detached_ids_;
   std::set<std::pair<TimePoint, DeliveryId>> expiries_;
   WithdrawnEvents withdrawn_;
+  UntrackedVersions untracked_versions_;  // Only of recovered shards.
   std::vector<DeliveryId> unverified_ids_;
   size_t exempt_count_ = 0;
   size_t releasing_count_ = 0;

@@ -118,9 +118,12 @@ Task<Result<session::SubscribeReply>> SubscriptionFeed::Subscribe(
   if (!spec_.group.empty()) {
     member_.emplace(context_, channels_, tunables_, request, [this] { Close(); });
   }
-  session::AddPositionsRequest page{spec_.id, std::move(reply->positions),
-                                    request.has_more_positions, std::move(request.in_flight_events),
-                                    std::move(request.skipped_positions)};
+  session::AddPositionsRequest page{spec_.id,
+                                    std::move(reply->positions),
+                                    request.has_more_positions,
+                                    std::move(request.in_flight_events),
+                                    std::move(request.skipped_positions),
+                                    std::move(request.untracked_versions)};
   AddPositions(page);
   reply->positions = std::move(page.positions);
   // A resumed subscription does not wait, so one shard's election delays only that shard's names.
@@ -144,6 +147,7 @@ void SubscriptionFeed::AddPositions(const session::AddPositionsRequest& page) {
         name, position, skipped == page.skipped_positions.end() ? 0 : skipped->second);
   }
   for (const InFlightEvent& event : page.in_flight_events) delivery_table_.RestoreDelivery(event);
+  delivery_table_.RestoreUntrackedVersions(page.untracked_versions);
   if (page.has_more_positions) return;
   has_started_ = true;
   if (member_) monitor_.emplace(context_, channels_);
@@ -353,10 +357,11 @@ Task<Result<SubscriptionFeed::PollResult>> SubscriptionFeed::Poll(TimePoint dead
   co_return result;
 }
 
-// `ack_timeout` bounds the wait for the outcome of a returned event.
+// `ack_timeout` bounds the wait for the outcome of a returned task. Other kinds of event are never
+// parked, so one that the application ignores would be repeated without end.
 bool SubscriptionFeed::ExpectsRepeat() const {
   return delivery_table_.HasPendingEvents() ||
-         (has_ack_timeout_ && delivery_table_.in_flight_count() > 0);
+         (has_ack_timeout_ && delivery_table_.HasDataInFlight());
 }
 
 TimePoint SubscriptionFeed::GetRecoveryDeadline() {

@@ -461,26 +461,83 @@ INSTANTIATE_TEST_SUITE_P(Causes, MovedEventTest,
                          testing::Values(MoveCause::kSuspicion, MoveCause::kLeaderChange,
                                          MoveCause::kNodeChange));
 
-TEST_F(SubscriptionGroupTest, NackRepeatsAnEventThatTheNodeNoLongerTracks) {
-  constexpr size_t kVersionCount = 66'000;
-  StartCluster(4, 1);
-  TestConsumer& member = Subscribe(1, {"a/*"}, "g");
-  member.acknowledges = false;
-  CommitVersion("a/first");
-  PollOnce(member);
-  for (size_t count = 0; count < kVersionCount; ++count) CommitVersion("a/other");
-  while (member.events.size() <= kVersionCount) PollOnce(member);
-  EXPECT_LT(member.table->held_count(), kVersionCount);
+class UntrackedEventTest : public SubscriptionGroupTest {
+ protected:
+  UntrackedEventTest() { StartCluster(4, 1); }
 
-  ASSERT_FALSE(Nack(member, {"a/first", 1}));
-  member.table->RecordUntrackedNack(
-      {.name = "a/first", .version = 1, .last_version = 1, .epoch = 1});
-  ASSERT_TRUE(member.table->NeedsResumption());
-  member.may_repeat_versions = true;
-  ResumeOnNode(member, 1);
-  ClearEvents();
+  // Returns a member whose node tracks no event of "a/first", and not all of "a/other".
+  TestConsumer& HoldUntrackedEvents() {
+    constexpr size_t kVersionCount = 66'000;
+    TestConsumer& member = Subscribe(1, {"a/*"}, "g");
+    member.acknowledges = false;
+    CommitVersion("a/first");
+    PollOnce(member);
+    for (size_t count = 0; count < kVersionCount; ++count) CommitVersion("a/other");
+    while (member.table->positions().GetPosition("a/other") < kVersionCount) PollOnce(member);
+    EXPECT_LT(member.table->held_count(), kVersionCount);
+    member.may_repeat_versions = true;
+    ClearEvents();
+    return member;
+  }
+
+  static void NackUntrackedEvent(TestConsumer& member) {
+    EXPECT_FALSE(Nack(member, {"a/first", 1}));
+    member.table->RecordUntrackedNack(
+        {.name = "a/first", .version = 1, .last_version = 1, .epoch = 1});
+  }
+};
+
+TEST_F(UntrackedEventTest, NackRepeatsTheEventWithoutAResumption) {
+  TestConsumer& member = HoldUntrackedEvents();
+  NackUntrackedEvent(member);
   PollOnce(member);
   EXPECT_THAT(member.events, ElementsAre(MakeRepeat("a/first", 1)));
+}
+
+TEST_F(UntrackedEventTest, NackSurvivesAResumption) {
+  TestConsumer& member = HoldUntrackedEvents();
+  NackUntrackedEvent(member);
+  ResumeOnNode(member, 2);
+  PollOnce(member);
+  EXPECT_THAT(member.events, ElementsAre(MakeRepeat("a/first", 1)));
+}
+
+TEST_F(UntrackedEventTest, NackOfAnAcknowledgedEventRepeatsNothing) {
+  TestConsumer& member = HoldUntrackedEvents();
+  Acknowledge({"a/first", 1});
+  NackUntrackedEvent(member);
+  PollOnce(member);
+  EXPECT_TRUE(member.events.empty());
+}
+
+TEST_F(UntrackedEventTest, OnlyALaterRecoveryRepeatsThem) {
+  CommitVersion("a/first");
+  LoseAcknowledgement("a/first", 1, 2);
+  TestConsumer& member = HoldUntrackedEvents();
+  ChangeLeader(0, 3);
+  PollOnce(member);
+  ResumeOnNode(member, 2);
+  PollOnce(member);
+  EXPECT_TRUE(member.events.empty());
+
+  LoseAcknowledgement("a/first", 1, 0);
+  const auto result = loop_.RunTask(SendPoll(member, 10s));
+  ASSERT_TRUE(result.ok());
+  ASSERT_FALSE(result->reply.events.empty());
+  EXPECT_EQ(result->reply.events.front().version, 1U);
+}
+
+TEST_F(SubscriptionGroupTest, AckTimeoutDoesNotDelayTheEndForARetiredEvent) {
+  request_defaults_.ack_timeout = 600s;
+  StartCluster(4, 1);
+  CommitVersion("a/0");
+  GetVersion("a/0", 1).kind = EventKind::kRetired;
+  CloseStream("a");
+  TestConsumer& member = Subscribe(1, {"a/*"}, "g");
+  member.acknowledges = false;
+  for (int count = 0; count < 5 && !member.has_ended; ++count) PollOnce(member);
+  EXPECT_EQ(member.events.size(), 1U);
+  EXPECT_TRUE(member.has_ended);
 }
 
 TEST_F(SubscriptionGroupTest, NewMemberTakesASkippedBacklogBelowAReturnedVersion) {
