@@ -71,7 +71,9 @@ def receive_last_returned_version(start_cluster, return_order):
         event.ack()
         holders[last_version].start()
         cluster.wait_until(lambda: is_readable(client, last_version))
-        assert list_backlog(client) == [("task/0", range(last_version, last_version + 1))]
+        # A read succeeds once the holder has joined. The backlog follows its report of the copy.
+        expected_backlog = [("task/0", range(last_version, last_version + 1))]
+        cluster.wait_until(lambda: list_backlog(client) == expected_backlog)
         with client.subscribe(PATTERN, group=GROUP) as third_member:
             event = second_member.poll(2) or third_member.poll(15)
     return event and event.version
