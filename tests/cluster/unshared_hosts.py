@@ -1,7 +1,11 @@
 """Nodes without a shared space directory, and backups of their hosts."""
 
+import os
 import shutil
 import time
+
+# Without root, the pytest processes share their ports. These are below the ephemeral range.
+FIRST_PORT = 27000 + 16 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 
 
 def poll_until(subscription, timeout):
@@ -20,7 +24,7 @@ def start_unshared_cluster(create_cluster, node_count=3, seed_count=3):
     """
     cluster = create_cluster(node_count, shards=1)
     cluster.run_cli("create", "--failure-domain=node", "--shards=1")
-    ports = {node: 7000 + index for index, node in enumerate(cluster.nodes[:seed_count])}
+    ports = {node: FIRST_PORT + index for index, node in enumerate(cluster.nodes[:seed_count])}
     for node in cluster.nodes:
         endpoints = [f"127.0.0.1:{port}" for seed, port in ports.items() if seed is not node]
         node.options |= {"port": ports.get(node), "join": ",".join(endpoints) or None}
