@@ -5,7 +5,7 @@ The rule is now that only `AppendAfterSteps` retires a complete step that a list
 
 | Order in `Open` | Reason |
 | --- | --- |
-| Wait for the groups that would lose steps | If they do not finish, `Open` fails without having touched a running writer. `Write` omits this for a closed stream. |
+| Wait for the groups that would lose steps | If they do not finish, `Open` fails without having touched a running writer. `Write` omits this for a closed stream that has had a run. |
 | Begin a run that keeps every complete step | It fences, retires the incomplete steps, and gives the step count. |
 | If steps are unread, reopen and wait again | The earlier writer may have completed a step since the first wait. The readers of a closed stream would end before the new steps. A failure closes it again. |
 | Add the new groups, and reopen | A waiting reader proceeds at the reopening. If the steps were gone before it, that reader would find a closed, empty stream, and end. |

@@ -11,7 +11,8 @@ extern "C" {
  * rostrum_reopen_stream that follows the start of a later run always prevails. */
 rostrum_status rostrum_engine_close_run(rostrum_client* client, const char* stream, int64_t run,
                                         double timeout);
-/* Counts the live versions of complete steps that `group` has not acknowledged. */
+/* Counts the live versions of complete steps that `group` has not acknowledged. In a stream that
+ * has had no run, every step counts. */
 rostrum_status rostrum_engine_count_unread_versions(rostrum_client* client, const char* stream,
                                                     const char* group, double timeout,
                                                     uint64_t* version_count);

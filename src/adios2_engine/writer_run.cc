@@ -69,6 +69,14 @@ std::optional<std::string> WaitForGroups(const StreamConnection& connection, con
   return std::nullopt;
 }
 
+bool HasRun(const StreamConnection& connection) {
+  int64_t run = 0;
+  int64_t newest_complete_step = 0;
+  connection.CheckStatus(rostrum_get_run(connection.client(), connection.stream().c_str(),
+                                         connection.timeout(), &run, &newest_complete_step));
+  return run != 0;
+}
+
 void ReopenStream(const StreamConnection& connection) {
   connection.CheckStatus(rostrum_reopen_stream(connection.client(), connection.stream().c_str(),
                                                connection.timeout()));
@@ -117,8 +125,9 @@ WriterRun BeginWriterRun(const StreamConnection& connection, bool appends) {
       affected_groups.insert(group);
   }
   // The first wait lets Open fail without fencing a running writer, which a closed stream lacks.
+  // A first run would also retire the last steps, if they have fewer names than there are ranks.
   const bool was_closed = info && info->is_closed != 0;
-  if (appends || !was_closed) {
+  if (appends || !was_closed || !HasRun(connection)) {
     if (const auto group = WaitForGroups(connection, affected_groups, deadline))
       connection.ThrowError(DescribeUnreadSteps(connection.stream(), *group, appends));
   }

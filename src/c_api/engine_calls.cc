@@ -21,8 +21,11 @@ rostrum_status rostrum_engine_count_unread_versions(rostrum_client* client, cons
                                                     const char* group, double timeout,
                                                     uint64_t* version_count) {
   return RunCall([&] {
+    const bool has_run =
+        Unwrap(REQUIRE(client)->GetRun(REQUIRE(stream), ToCallOptions(timeout))).id != 0;
     auto snapshot = Unwrap(client::NameStateAccess::ListNameStates(
-        *REQUIRE(client), std::string(REQUIRE(stream)) + "/*", ToCallOptions(timeout)));
+        *REQUIRE(client), std::string(stream) + "/*", ToCallOptions(timeout)));
+    if (!has_run) snapshot.pending_versions.clear();  // Nothing says that any step is unfinished.
     uint64_t count = 0;
     for (const NameState& name : snapshot.names) {
       const VersionSet& pending = snapshot.pending_versions[name.name];

@@ -65,6 +65,20 @@ def test_append_removes_a_group_only_once_that_has_read_all_steps(workspace):
     workspace.cluster.wait_until(lambda: list_live_steps(workspace) == [])
 
 
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_refused_write_keeps_the_steps_of_a_stream_without_a_run(workspace, is_closed):
+    client, stream = workspace.cluster.connect(), workspace.get_stream("field.bp")
+    client.create_stream(stream, until_consumed=["analysis"])
+    for step, name_count in enumerate([2, 2, 1, 1]):
+        for rank in range(name_count):
+            client.put(f"{stream}/{rank}", b"block", step=step)
+    if is_closed:
+        client.close_stream(stream)
+    writer = workspace.start_python(WRITER, rank_count=2, values=[0], OpenTimeoutSecs=1)
+    assert "has not read all steps" in writer.wait_for_failure()
+    assert list_live_steps(workspace) == [0, 1, 2, 3]
+
+
 def test_append_keeps_the_hold_of_a_recovery(workspace):
     workspace.run_python(WRITER, values=[0], ReaderGroups="adios2")
     client, stream = workspace.cluster.connect(), workspace.get_stream("field.bp")
